@@ -9,8 +9,7 @@ again, and records still went after 5 s. No release had this bug.
 **The cause.** The record of the settings took every former value for an outdated file, even if all files had changed to
 it.
 
-**The fix.** All files together may return to a longer limit. If they all return to a former registry, a missing schema
-makes events wait.
+**The fix.** All files together may return to a longer limit.
 
 **Its cost.** In a ledger of one node, an outdated file can undo a shortening. That loses nothing.
 

@@ -1,7 +1,7 @@
 //! The record of the settings that the ledger owns.
 //!
-//! Each change takes the next revision by a conditional create, so no writer undoes another's. If the
-//! newest is unreadable there is no record, since an earlier one may keep less.
+//! Each change takes the next revision by a conditional create, so no writer undoes another's. The one
+//! before is then emptied, since it may keep less. So if the newest is lost, there is no record.
 
 use ledgerline_config::{Config, LedgerSettings, SettingChange, SettingsRecord};
 
@@ -46,6 +46,11 @@ impl CheckpointStore {
             let (path, bytes) = (path(free), document::encode(&wanted));
             let stored = self.objects.create(&path, bytes.clone()).await?;
             if stored == bytes {
+                if let Some(superseded) = free.checked_sub(1).map(self::path) {
+                    self.objects
+                        .put(&superseded, document::encode(&None::<SettingsRecord>))
+                        .await?;
+                }
                 return Ok(wanted);
             }
             (free, found) = (free + 1, self.objects.decode(&path, &stored).ok());
@@ -59,7 +64,14 @@ impl CheckpointStore {
             let revision = object.stem().parse::<u32>().ok()?.into();
             (object.path == path(revision)).then_some(revision)
         });
-        let Some(newest) = revisions.max() else { return Ok((0, None)) };
-        Ok((newest + 1, self.objects.find_whole(&path(newest)).await?))
+        let Some(mut newest) = revisions.max() else { return Ok((0, None)) };
+        let mut found = self.objects.find_whole::<Option<SettingsRecord>>(&path(newest)).await?;
+        // It may have been superseded since the listing.
+        while found == Some(None)
+            && let Some(later) = self.objects.find_whole(&path(newest + 1)).await?
+        {
+            (newest, found) = (newest + 1, Some(later));
+        }
+        Ok((newest + 1, found.flatten()))
     }
 }

@@ -120,7 +120,7 @@ impl Shared {
         let config = self
             .config
             .as_ref()
-            .context("the ledger has no [schema_registry]; run `settings apply`")?;
+            .context("it is not settled which [schema_registry] to ask; run `settings apply`")?;
         let client = match &mut *self.client.lock() {
             Some(client) => client.clone(),
             none => none.insert(Arc::new(Registry::new(config)?)).clone(),

@@ -111,7 +111,7 @@ impl SettingsWatch<'_> {
 /// All but the settings that are read afresh for each deletion.
 fn held_by_replica(record: &SettingsRecord) -> (LedgerSettings, bool) {
     let (retention_seconds, retention_mib, trim_sources_after_seconds) = Default::default();
-    let current = record.current.clone();
+    let current = record.for_replicas();
     let held =
         LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
     (held, record.is_registry_disputed())

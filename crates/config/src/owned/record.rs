@@ -19,6 +19,9 @@ pub struct SettingsRecord {
     files: BTreeMap<String, LedgerSettings>,
     /// The settings that the ledger has left behind. A file with one of their values is outdated.
     former: BTreeSet<LedgerSettings>,
+    /// Whether all files have gone back to a former registry. Either they or the ledger may be right.
+    #[serde(default)]
+    is_registry_in_doubt: bool,
 }
 
 impl SettingsRecord {
@@ -34,7 +37,7 @@ impl SettingsRecord {
     /// That of a ledger which has no record, and has seen only this file.
     pub fn provisional(current: LedgerSettings) -> SettingsRecord {
         let (files, former) = Default::default();
-        SettingsRecord { current, is_provisional: true, files, former }
+        SettingsRecord { current, is_provisional: true, files, former, is_registry_in_doubt: false }
     }
 
     /// The settings by which records may be deleted, unless those are not known yet.
@@ -42,11 +45,18 @@ impl SettingsRecord {
         (!self.is_provisional).then_some(self.current)
     }
 
+    /// The settings that a replica goes by. It asks no registry that may be the wrong one.
+    pub fn for_replicas(&self) -> LedgerSettings {
+        let mut settings = self.current.clone();
+        settings.schema_registry.take_if(|_| self.is_registry_in_doubt);
+        settings
+    }
+
     /// Carries out an operator's command. No file that a node has now can undo it.
     pub fn replace(&mut self, wanted: LedgerSettings) {
         self.former.insert(std::mem::replace(&mut self.current, wanted));
         self.former.extend(self.files.values().cloned());
-        self.is_provisional = false;
+        (self.is_provisional, self.is_registry_in_doubt) = (false, false);
     }
 
     /// Takes note of the file with which one of the `members` runs.
@@ -94,6 +104,12 @@ impl SettingsRecord {
             && (before.schema_registry.is_none() || all_agree!(schema_registry))
         {
             self.current.schema_registry.clone_from(&file.schema_registry);
+        }
+        if file.schema_registry == self.current.schema_registry {
+            self.is_registry_in_doubt = false;
+        } else if file.schema_registry.is_some() && earlier.is_some() && all_agree!(schema_registry)
+        {
+            self.is_registry_in_doubt = true;
         }
         if self.is_provisional {
             self.drop_what_is_contested(file);

@@ -75,8 +75,9 @@ fn the_registry_changes_once_all_files_agree_and_never_back() {
     assert_eq!(record.current, next);
     NODES.iter().for_each(|node| record.note_file(node, &settings(100, "first", false), &NODES));
     assert_eq!(record.current, settings(100, "second", false));
-    assert!(record.is_registry_disputed());
+    assert_eq!(record.for_replicas().schema_registry, None);
     record.note_file("a", &next, &NODES);
+    assert_eq!(record.for_replicas(), record.current);
     assert!(!record.is_registry_disputed());
     assert!(record.is_registry_outdated_in(&settings(100, "first", false)));
     assert!(!record.is_registry_outdated_in(&settings(100, "third", false)));

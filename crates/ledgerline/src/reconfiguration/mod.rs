@@ -210,7 +210,30 @@ impl<'a> Reconfiguration<'a> {
         topics.pop()
     }
 
+    /// The id that another registry has given a schema may mean another schema to consumers.
+    async fn check_registry(&self, next: &Identity) -> Result<()> {
+        let ids = |of: &Identity| {
+            BTreeSet::from_iter(
+                of.layout.schemas.iter().map(|own| (own.topic, own.target.id, own.origin)),
+            )
+        };
+        if ids(next).is_subset(&ids(&self.running)) {
+            return Ok(());
+        }
+        let record = self.checkpoint_store.settings().await?;
+        let Some(url) = record.and_then(|record| record.current.schema_registry) else {
+            return Ok(());
+        };
+        ensure!(
+            self.config.ledger_settings().schema_registry.as_ref() == Some(&url),
+            "this file changes [schemas], but the ledger's [schema_registry] is {url}. Use the \
+             ledger's current file, or first run `settings apply`"
+        );
+        Ok(())
+    }
+
     async fn carry_out(&self, wanted: Proposal, progress: impl FnMut(&str)) -> Result<()> {
+        self.check_registry(&wanted.identity).await?;
         let proposal = self
             .checkpoint_store
             .propose(self.running.configuration.number, wanted.clone())

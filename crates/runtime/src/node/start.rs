@@ -56,7 +56,7 @@ impl Node {
         checkpoint_store: &CheckpointStore,
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store, settings } = *role;
-        let followed = self.config.following(&settings.current);
+        let followed = self.config.following(&settings.for_replicas());
         self.gateway.clocks.set_window(followed.idempotency_window());
         let configuration = identity.configuration.number;
         if self.config.layout(application).after(&identity.layout).outputs

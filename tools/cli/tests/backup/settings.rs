@@ -1,5 +1,7 @@
 //! The settings that a ledger owns, through outdated files, restores and starting over.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crate::inheritance::write_file;
@@ -68,4 +70,38 @@ fn a_ledger_that_starts_over_keeps_the_settings_that_its_file_leaves_out() {
     let _new = site.serve("new", "--from export");
     let shown = site.succeeds("settings show --config new/ledgerline.toml");
     assert_holds(&shown, "retention_seconds: 31536000\n");
+}
+
+#[test]
+fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
+    let site = Site::new();
+    write_file(&site, "ledger", SHORT);
+    site.serve("ledger", "--from tables").stop();
+    write_file(&site, "ledger", LONG);
+    site.succeeds("settings apply --config ledger/ledgerline.toml");
+    let newest = files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
+    std::fs::remove_file(newest).unwrap();
+    let show = || site.succeeds("settings show --config ledger/ledgerline.toml");
+    assert_holds(&show(), "deletes no old records");
+    let _running = site.serve("ledger", "");
+    assert_holds(&show(), "retention_seconds: 31536000\n");
+}
+
+#[test]
+fn a_file_that_names_another_registry_gives_no_topic_a_schema() {
+    let (site, other) = (Site::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", other.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in other.incoming().flatten() {
+            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            let schema = r#"{"schemaType":"JSON","schema":"{}"}"#;
+            _ = write!(socket, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{schema}");
+        }
+    });
+    write_file(&site, "ledger", &format!("[schema_registry]\nurl = '{url}/current'"));
+    let _running = site.serve("ledger", "--from tables");
+    let outdated = site.read("ledger/ledgerline.toml").replace("/current", "/former");
+    let text = format!("{outdated}\n[schemas.'transfers.results']\nid = 1\n");
+    std::fs::write(site.path("ledger/old.toml"), text).unwrap();
+    site.refuses("layout apply --config ledger/old.toml", "the ledger's [schema_registry] is");
 }

@@ -79,7 +79,10 @@ impl SettingsWatch<'_> {
     }
 
     fn noted(&self, found: Option<SettingsRecord>) -> SettingsRecord {
-        let mut record = found.unwrap_or_else(|| SettingsRecord::provisional(self.file.clone()));
+        // A command may have lengthened a limit since this node read its file.
+        let last_seen =
+            || self.gateway.settings.lock().clone().unwrap_or_else(|| self.file.clone());
+        let mut record = found.unwrap_or_else(|| SettingsRecord::provisional(last_seen()));
         let members = Vec::from_iter(self.configuration.members.iter().map(|node| &*node.name));
         record.note_file(self.name, &self.file, &members);
         record

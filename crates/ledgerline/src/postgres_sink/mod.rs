@@ -4,6 +4,7 @@
 //! stores its [`Progress`] with the rows. So every commit shows a state that the ledger had, and a
 //! sink that is killed neither skips nor repeats a change.
 
+mod changes;
 mod failures;
 mod feed;
 mod load;
@@ -24,10 +25,11 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
+use self::changes::apply;
 use self::failures::{MustLoad, Passing, may_pass};
-use self::feed::{Cursor, Feed, LastChange, Marker};
+use self::feed::{Cursor, Feed, Marker};
 use self::session::{NEVER_IDLE, keeping_alive};
-use self::statements::{COUNT_TABLES, Statements, array_of, key_name, mark_of, quoted};
+use self::statements::{COUNT_TABLES, Statements, key_name, mark_of, quoted};
 use crate::{Application, snapshot};
 
 /// Epochs are committed together until they have this many changes.
@@ -92,11 +94,13 @@ impl PostgresSink {
         let (ledger, mut stored) = ((&store, identity.ledger), self.take_over(&mut client).await?);
         if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
             let copied = other.markers.history.map_or(0, |name| name.history);
-            let parent = identity.configuration.ancestry.map(|ancestry| ancestry.parent);
-            let is_related = parent == Some(other.ledger)
-                || other.founder.unwrap_or(other.ledger) == identity.founder();
+            let is_heir = identity.configuration.ancestry.is_some_and(|ancestry| {
+                let is_related = ancestry.parent == other.ledger
+                    || ancestry.founder == other.founder.unwrap_or(other.ledger);
+                is_related && ancestry.has_taken_over
+            });
             ensure!(
-                is_related && copied < store.histories().await?.current,
+                is_heir && copied < store.histories().await?.current,
                 "schema {} holds a copy of another ledger; drop it, or name another --schema",
                 self.schema
             );
@@ -186,20 +190,16 @@ impl PostgresSink {
         format!("{}.{}", quoted(&self.schema), quoted(table))
     }
 
-    /// How many of these tables exist, and how many of those the sink has created.
-    async fn count_tables(
-        &self,
-        client: &impl GenericClient,
-        tables: &[&str],
-    ) -> Result<(usize, usize)> {
+    /// Whether all these tables exist, and the sink has created them.
+    async fn are_own(&self, client: &impl GenericClient, tables: &[&str]) -> Result<bool> {
         let marks = Vec::from_iter(tables.iter().copied().map(mark_of));
         let row = client.query_one(COUNT_TABLES, &[&self.schema, &tables, &marks]).await?;
-        Ok((row.get::<_, i64>(0) as usize, row.get::<_, i64>(1) as usize))
+        Ok(row.get::<_, i64>(0) as usize == tables.len())
     }
 
     async fn has_tables_of(&self, client: &Client, progress: &Progress) -> Result<bool> {
         let names = Vec::from_iter(progress.tables.iter().map(|table| table.name.as_str()));
-        Ok(self.count_tables(client, &names).await?.1 == names.len())
+        self.are_own(client, &names).await
     }
 
     /// Keeps these tables from being dropped or renamed, and says whether the sink has created all.
@@ -213,7 +213,7 @@ impl PostgresSink {
             }
             locked => locked?,
         }
-        Ok(self.count_tables(transaction, tables).await?.1 == tables.len())
+        self.are_own(transaction, tables).await
     }
 
     /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.
@@ -269,43 +269,4 @@ impl PostgresSink {
         transaction.execute(&replace, &[&progress.epoch.0.cast_signed(), &state]).await?;
         Ok(transaction.commit().await?)
     }
-}
-
-/// Writes the last change of each of some rows of one table.
-async fn apply(
-    transaction: &mut Transaction<'_>,
-    statements: &Statements<'_>,
-    changes: Vec<LastChange>,
-) -> Result<()> {
-    let (deleted, written): (Vec<_>, Vec<_>) = changes.into_iter().partition(|row| row.is_deleted);
-    execute(transaction, &statements.delete(), &deleted).await?;
-    if written.is_empty() {
-        return Ok(());
-    }
-    // An update keeps what the user has added to a row, or hung on it. But PostgreSQL checks a unique
-    // index after each row, so rows that trade values must all go before any comes back.
-    let attempt = transaction.transaction().await?;
-    let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
-    match execute(&attempt, &statements.upsert(), &written).await {
-        Ok(()) => attempt.commit().await?,
-        Err(error) if error.code().is_some_and(|state| collisions.contains(state)) => {
-            attempt.rollback().await?;
-            execute(transaction, &statements.delete(), &written).await?;
-            execute(transaction, &statements.insert(), &written).await?;
-        }
-        Err(error) => return Err(error.into()),
-    }
-    Ok(())
-}
-
-async fn execute(
-    transaction: &Transaction<'_>,
-    statement: &str,
-    changes: &[LastChange],
-) -> Result<(), tokio_postgres::Error> {
-    let mut rows = changes.iter().map(|change| change.row.get()).peekable();
-    while rows.peek().is_some() {
-        transaction.execute(statement, &[&array_of(&mut rows, STATEMENT_BYTES)]).await?;
-    }
-    Ok(())
 }

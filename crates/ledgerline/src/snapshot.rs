@@ -80,7 +80,7 @@ pub async fn export_accepting_missing_events(
     format: Format,
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
-    write(application, checkpoint_store, out, format).await
+    write_of(application, (checkpoint_store, true), out, format).await
 }
 
 /// As [`export_accepting_missing_events`]. But if the ledger is halted because its order log has lost
@@ -94,7 +94,7 @@ pub async fn export_what_is_left(
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
     if !checkpoint_store.is_halted_for_order_log().await? {
-        return write(application, checkpoint_store, out, format).await;
+        return write_of(application, (checkpoint_store, true), out, format).await;
     }
     let salvage = async {
         ensure!(has_running_log_server(config, &checkpoint_store).await?, "no log server runs");
@@ -118,7 +118,7 @@ pub async fn export_what_is_left(
         None
     });
     let (store, _scratch) = salvaged.unzip();
-    write(application, store.unwrap_or(checkpoint_store), out, format).await
+    write_of(application, (store.unwrap_or(checkpoint_store), true), out, format).await
 }
 
 /// The snapshot that [`export`] would write, to be read without writing it.
@@ -272,8 +272,18 @@ pub(crate) async fn write(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
+    write_of(application, (checkpoint_store, false), out, format).await
+}
+
+async fn write_of(
+    application: Arc<Application>,
+    (store, is_given_up): (CheckpointStore, bool),
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
     let out = out.to_owned();
-    let export = move || tables::export_newest(&application, &checkpoint_store, &out, format);
+    let export =
+        move || tables::export_newest_of(&application, (&store, is_given_up), &out, format);
     tokio::task::spawn_blocking(export).await?
 }
 

@@ -33,11 +33,22 @@ pub fn export_newest(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
+    export_newest_of(application, (checkpoint_store, false), out, format)
+}
+
+/// As [`export_newest`], and notes whether the ledger [is given up](Origin::is_given_up).
+pub fn export_newest_of(
+    application: &Arc<Application>,
+    (checkpoint_store, is_given_up): (&CheckpointStore, bool),
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
     // With the folder locked first, a slow export cannot replace a newer one.
     let (draft, mut restarts) = (Draft::begin(out)?, 0);
     loop {
         let manifest = block_on(checkpoint_store.newest_manifest())?;
-        match write(application, checkpoint_store, &manifest, (out, &draft), format) {
+        match write(application, (checkpoint_store, is_given_up), &manifest, (out, &draft), format)
+        {
             Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
             written => return finish(draft, written),
         }
@@ -54,7 +65,7 @@ pub fn export(
     format: Format,
 ) -> Result<Snapshot> {
     let draft = Draft::begin(out)?;
-    let written = write(application, checkpoint_store, manifest, (out, &draft), format);
+    let written = write(application, (checkpoint_store, false), manifest, (out, &draft), format);
     finish(draft, written)
 }
 
@@ -78,7 +89,7 @@ fn finish(draft: Draft, written: Result<Written>) -> Result<Snapshot> {
 
 fn write(
     application: &Arc<Application>,
-    checkpoint_store: &CheckpointStore,
+    (checkpoint_store, is_given_up): (&CheckpointStore, bool),
     manifest: &Manifest,
     (out, draft): (&Path, &Draft),
     format: Format,
@@ -93,7 +104,11 @@ fn write(
     );
     let plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    let origin = block_on(Origin::of(checkpoint_store, manifest))?;
+    let mut origin = block_on(Origin::of(checkpoint_store, manifest))?;
+    if is_given_up {
+        let settings = block_on(checkpoint_store.settings())?.map(|record| record.current);
+        origin = Origin { is_given_up, settings, ..origin };
+    }
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
         Ok(replaced) => replaced,
         Err(reason) => {

@@ -24,6 +24,9 @@ pub struct Origin {
     pub has_log_servers: bool,
     /// Whether it has ended with these tables, so that no event comes after them.
     pub is_final: bool,
+    /// Whether an operator has accepted that these tables lack its last events, in order to replace it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
     /// The `Idempotency-Time`s of the requests that it has run, as spans of milliseconds.
     pub request_times: Vec<(u64, u64)>,
     /// The ids that it and its forerunners have given to producers of native topics.
@@ -33,7 +36,7 @@ pub struct Origin {
     pub taken_ms: u64,
     /// For how much longer it would then have recognized a client's retry.
     pub key_window_left_ms: u64,
-    /// Its settings, if it has ended. Its successor inherits those that its own file leaves out.
+    /// Its settings, if it has ended or is given up. A successor inherits those that its file leaves out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settings: Option<LedgerSettings>,
 }

@@ -225,7 +225,8 @@ impl Init {
         let mut genesis = Checkpoint::genesis(&identity.layout, starts);
         past.ledger.refuse_retries_in(&mut genesis);
         let settings = config.settings_after(past.ledger.settings.as_ref());
-        if past.is_continued_by(identity.kafka.as_ref(), self.start) {
+        let replaces_embedded = past.ledger.is_given_up && !past.ledger.has_log_servers;
+        if replaces_embedded || past.is_continued_by(identity.kafka.as_ref(), self.start) {
             let key_window = settings.idempotency_window();
             spawn_blocking(move || past.ledger.wait_out_retries(key_window)).await?;
         }

@@ -296,7 +296,7 @@ async fn import(
         let origin = export.and_then(|export| export.origin).unwrap_or_default();
         let settings = own.settings_after(origin.settings.as_ref());
         origin.refuse_retries_in(&mut genesis);
-        if origin.is_final {
+        if origin.is_final || origin.is_given_up {
             origin.wait_out_retries(settings.idempotency_window());
         }
         anyhow::Ok((tables, genesis, settings))

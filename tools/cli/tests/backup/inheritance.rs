@@ -44,3 +44,22 @@ fn neither_a_balance_nor_a_change_of_lanes_with_an_outdated_file_turns_a_feed_of
     fs::write(site.path("ledger/old.toml"), outdated.replace("lanes = ", "lanes = 1")).unwrap();
     site.refuses("layout apply --config ledger/old.toml", "stops writing `wallets.changes`");
 }
+
+#[test]
+fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 1);
+    traffic.checkpoint(&site.url("old"));
+    drop(old);
+    let export =
+        "snapshot export --config old/ledgerline.toml --accept-missing-events --out export";
+    site.succeeds(export);
+
+    write_file(&site, "new", "[tuning]\nidempotency_window_s = 3");
+    let began = std::time::Instant::now();
+    let _new = site.serve("new", "--from export");
+    assert_holds(&site.read("new.log"), "so that no retry runs again");
+    assert!(began.elapsed().as_secs() >= 3);
+}

@@ -58,6 +58,7 @@ impl Origin {
             ledger: format!("{:016x}", identity.ledger),
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final,
+            is_given_up: false,
             settings: record.map(|record| record.current),
             request_times: KeyWindow::times_ever(lanes),
             producers: lanes[0].earlier_producers.and_own_through(manifest.epoch()),

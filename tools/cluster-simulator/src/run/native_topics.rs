@@ -80,7 +80,8 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
             // A node may not have the stream's version yet, or may ask for a batch again after a
             // stall. No other refusal has a cause here.
             let pass = [ResponseError::UnknownTopicOrPartition, ResponseError::RequestTimedOut];
-            if !is_success(answer.error_code, &pass) {
+            let pass = if world(|world| world.scenario.may_stall) { &pass[..] } else { &pass[..1] };
+            if !is_success(answer.error_code, pass) {
                 break;
             }
             let (events, first) = (batches[acknowledged], answer.base_offset.cast_unsigned());

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub brokers: usize,
     /// Whether the nodes take events from Kafka clients themselves.
     pub has_native_topics: bool,
+    /// Whether a fault or a flaw may stall the ledger.
+    pub may_stall: bool,
     /// How many partitions each stream of the first version starts with.
     pub partitions: Vec<u32>,
     /// Each process takes one of these at its start. They agree on what all nodes must.
@@ -179,6 +181,7 @@ impl Scenario {
             has_backup: arguments.backup,
             brokers,
             has_native_topics: arguments.native,
+            may_stall: !without_faults || flaw.is_some() || liveness || has_zones,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),
             idempotency_window,

@@ -4,6 +4,7 @@
 //! into a queue, so no disk, socket or client can hold it up, unless memory is running out.
 
 mod imager;
+mod lease_gate;
 mod pool;
 mod salvage;
 mod slow_epochs;
@@ -25,6 +26,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub(crate) use self::imager::Imager;
+use self::lease_gate::LeaseGate;
 use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
@@ -233,6 +235,7 @@ impl Driver {
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
+        let mut gate = LeaseGate::new(self.shell.gateway.backups.clone());
         let (mut ran, mut progress) = (self.stored, None);
         loop {
             let woke_at = self.started.elapsed();
@@ -250,7 +253,8 @@ impl Driver {
                     self.shell.log.sink.iter().for_each(|sink| sink.set_aside(epoch));
                     reviewed = None;
                 }
-                self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
+                let input = input.or_else(stop_for_divergence)?;
+                gate.handle(&mut self.replica, input, self.started.elapsed());
             }
             // After the inputs, so that no event gets a time from before a pause that it was sent after.
             let now = self.started.elapsed();
@@ -262,7 +266,7 @@ impl Driver {
             {
                 self.review_tables();
             }
-            while let Some(output) = self.replica.poll(self.started.elapsed()) {
+            while let Some(output) = gate.poll(&mut self.replica, self.started.elapsed()) {
                 // The next step may be a long one on a later epoch's rows, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_))
                     || matches!(output, Output::Job(_)) && !self.replica.has_output();
@@ -302,6 +306,7 @@ impl Driver {
                 .shell
                 .slow_epochs
                 .longest_sleep(now)
+                .min(gate.longest_sleep())
                 .min(self.shell.timekeeper.longest_sleep());
             wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.

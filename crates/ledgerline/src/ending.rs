@@ -13,10 +13,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
+use ledgerline_backup::Report;
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka_connector::Published;
+use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{Decision, LaneState, Mark, Partition};
 use tokio::time::{sleep, timeout};
 
@@ -64,6 +66,15 @@ impl Goal {
 )]
 pub(crate) struct Unpublished(u64);
 
+/// This group has not finished a native topic, and nobody has accepted that.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "consumer group `{0}` has unread records, which neither an ended ledger nor a new one would serve. \
+     Stop the producers, let it finish while the nodes run, and run this command again. To go on \
+     without them, pass --accept-missing-results"
+)]
+pub(crate) struct Unread(String);
+
 /// Has the nodes end the ledger at their next checkpoint. If another reconfiguration is approved
 /// already, that comes instead, and this must be called again in its configuration.
 pub(crate) async fn approve_end(
@@ -110,6 +121,9 @@ impl<'a> Results<'a> {
     /// an error.
     pub async fn await_publishing(&self, goal: Goal) -> Result<()> {
         let must_succeed = goal == Goal::End { accepts_missing_results: false };
+        if must_succeed {
+            self.check_no_group_is_behind().await?;
+        }
         let patience = if must_succeed { PATIENCE_TO_FAIL } else { PATIENCE_TO_WARN };
         let (mut changed_at, mut left) = (Instant::now(), self.count_unpublished().await?);
         while left > 0 && changed_at.elapsed() < patience {
@@ -127,6 +141,26 @@ impl<'a> Results<'a> {
                  ledger will not publish those"
             );
         }
+        Ok(())
+    }
+
+    /// An ended ledger serves no native topic. Only a restore of its backup would.
+    async fn check_no_group_is_behind(&self) -> Result<()> {
+        let counts = self.lanes.iter().flat_map(LaneState::result_counts);
+        let ends =
+            BTreeMap::from_iter(counts.map(|(of, count)| (PartitionId::of_output(of), count)));
+        let is_behind = |(_, id, offset): &(&str, PartitionId, i64)| {
+            ends.get(&Some(*id)).is_some_and(|end| *offset < end.cast_signed())
+        };
+        let Some((group, ..)) = self.lanes[0].consumer_groups.offsets().find(is_behind) else {
+            return Ok(());
+        };
+        if Report::list(self.checkpoint_store).await?.is_empty() {
+            return Err(Unread(group.into()).into());
+        }
+        tracing::warn!(
+            "consumer group `{group}` has unread records, which only a restore of the backup will serve"
+        );
         Ok(())
     }
 

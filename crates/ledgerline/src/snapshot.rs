@@ -25,7 +25,7 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
-use crate::ending::{Goal, Results, Unpublished, approve_end};
+use crate::ending::{Goal, Results, Unpublished, Unread, approve_end};
 use crate::replay::replay;
 
 pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
@@ -211,7 +211,7 @@ async fn replay_here(
                  --accept-missing-events to `snapshot export`, which then holds what is left",
             ))
         }
-        Err(error) if !error.is::<Unpublished>() => Err(error.context(format!(
+        Err(error) if !error.is::<Unpublished>() && !error.is::<Unread>() => Err(error.context(format!(
             "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
              again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"
         ))),

@@ -60,7 +60,7 @@ pub(super) async fn init(
     application: &Arc<Application>,
     (config, target): (&Config, &CheckpointStore),
     (location, moment): &(CheckpointsConfig, Moment),
-    start: Option<Start>,
+    (start, accepts_missing_results): (Option<Start>, bool),
 ) -> Result<()> {
     target.check_vacant().await?;
     let backup = Backup::open(location).await?;
@@ -74,6 +74,13 @@ pub(super) async fn init(
             Some((brokers, kafka::prepare_existing(brokers, (version, &layout), target).await?));
     }
     restore.replay(&config.tuning, Some(target)).await?;
+    if let Some(loss) = restore.records_left_behind(config).await? {
+        ensure!(
+            accepts_missing_results || !restore.takes_over(),
+            "{loss}. No ledger was created. Restore to the same kind of topics, or run `init` with \
+             --accept-missing-results"
+        );
+    }
 
     let mut topics = None;
     if let Some((brokers, existing)) = existing {

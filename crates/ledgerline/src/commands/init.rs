@@ -45,6 +45,9 @@ pub struct Init {
     /// lack events that were acknowledged. With --from-store, it copies the checkpoint as it is.
     #[arg(long)]
     accept_missing_events: bool,
+    /// Takes over with another kind of topics, though unread or unpublished records stay behind.
+    #[arg(long, requires = "from_backup")]
+    accept_missing_results: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
     start: Option<Start>,
@@ -81,7 +84,15 @@ impl Init {
         if checkpoint_store.identity().await?.is_none() {
             let target = (&config, &checkpoint_store);
             let made = match &backup {
-                Some(backup) => from_backup::init(&application, target, backup, self.start).await,
+                Some(backup) => {
+                    from_backup::init(
+                        &application,
+                        target,
+                        backup,
+                        (self.start, self.accept_missing_results),
+                    )
+                    .await
+                }
                 None => self.make(&application, &config, &checkpoint_store).await,
             };
             // The last request of an `init` that was killed may have reached the store only now.

@@ -154,6 +154,13 @@ struct Stored {
 }
 
 impl ConsumerGroups {
+    /// Every committed offset, with its group and partition.
+    pub fn offsets(&self) -> impl Iterator<Item = (&str, PartitionId, i64)> {
+        self.0.iter().flat_map(|(name, stored)| {
+            stored.record.offsets.iter().map(|(id, committed)| (&**name, *id, committed.offset))
+        })
+    }
+
     /// Whether there is none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

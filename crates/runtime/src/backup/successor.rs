@@ -63,6 +63,23 @@ impl Restore {
         Ok(target.claim().await?)
     }
 
+    /// After [`Restore::replay`], says which records the ledger of `config` would not get, if any.
+    pub async fn records_left_behind(&self, config: &Config) -> Result<Option<&'static str>> {
+        let (old, manifest) = (self.identity().await?, self.store().manifest(self.epoch()).await?);
+        let mut counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+        let loss = match (&old.kafka, &config.kafka) {
+            (None, Some(_)) if !manifest.topics.is_empty() => {
+                "the records of native topics are not copied to an outside Kafka, so consumers will not \
+                 find their unread results and outputs there"
+            }
+            (Some(_), None) if !old.configuration.has_ended => {
+                "results and outputs that were still unpublished are not copied to native topics"
+            }
+            _ => return Ok(None),
+        };
+        Ok(counts.any(|(_, count)| count > 0).then_some(loss))
+    }
+
     /// After [`Restore::replay`], creates the ledger that `config` describes in the `target`, which the
     /// caller has claimed. One with an outside Kafka needs its topics, and where to begin its sources.
     pub async fn create_ledger(
@@ -92,6 +109,14 @@ impl Restore {
                 oldest.retain(|partition, _| partition.output_id().is_none());
             }
             move_to_kafka(manifest, starts, &oldest)?;
+        } else if old.kafka.is_some() {
+            // A native topic goes on at its count of results, which Kafka's offsets may be ahead of.
+            for source in manifest.checkpoint.lanes.iter_mut().flat_map(|lane| &mut lane.sources) {
+                source.results = source.results.max(source.position.offset.try_into().unwrap_or(0));
+            }
+        }
+        if let Some(loss) = self.records_left_behind(config).await? {
+            tracing::warn!("{loss}");
         }
         for withdrawal in withdrawals(version, &old.layout, &layout) {
             tracing::warn!("as its file asks, the restored ledger {withdrawal}");

@@ -194,3 +194,16 @@ fn a_planned_move_to_another_kafka_repeats_no_record_of_an_output() {
     });
     assert_eq!(ids.len(), 17, "{ids:?}");
 }
+
+#[test]
+fn a_ledger_does_not_end_while_a_group_has_unread_results() {
+    let site = Site::new();
+    let old = site.serve("old", "--from tables");
+    let brokers = site.config("old").nodes[0].kafka.clone().unwrap();
+    produce(&producer(&brokers), 0..3);
+    consumer(&brokers).commit(&at(RESULTS, Offset::Offset(2)), CommitMode::Sync).unwrap();
+    drop(old);
+    let end = "snapshot export --config old/ledgerline.toml --final";
+    assert_holds(&site.run(end).unwrap_err(), "`readers` has unread records");
+    site.succeeds(&format!("{end} --accept-missing-results"));
+}

@@ -15,6 +15,7 @@ import threading
 import time
 import urllib.request
 import uuid
+from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -31,6 +32,12 @@ ROWS = ["tables/cards/rows/1", "tables/holds/rows?prefix=1", "tables/statements/
 ROWS += [f"indexes/customers_by_email/rows?value={customer}@example.com" for customer in range(2)]
 TOPICS = {"registrations": 1, "registrations.results": 1, "notices": 4, "merchants.changes": 1}
 RESULTS = TopicPartition("registrations.results", 0)
+# A backup of 0.2.0 does not name its registry.
+RESTORED_CONFIG = """
+checkpoints.url = "checkpoints"
+schema_registry.url = "http://127.0.0.1:{registry}"
+nodes = [{{ name = "embedded", shard = 0, dir = ".", http = "127.0.0.1:{http}" }}]
+"""
 
 
 class Registry(BaseHTTPRequestHandler):
@@ -38,6 +45,15 @@ class Registry(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         self.wfile.write(json.dumps({"schema": json.dumps(SCHEMA)}).encode())
+
+
+@contextlib.contextmanager
+def registry_beside(port: int) -> Iterator[None]:
+    """Runs the registry on the last of a ledger's ports."""
+    with HTTPServer(("127.0.0.1", port + Cluster.PORTS - 1), Registry) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield
+        server.shutdown()
 
 
 def kafka_of(ledger: Ledger) -> Json:
@@ -168,19 +184,22 @@ def check(ledger: Ledger, restored: Embedded, site: Path) -> None:
     check_all(ledger, seen)
     if isinstance(ledger, Cluster):
         assert "3 shards" in ledger.run("layout", "cancel", "--config", ledger.config)
-    # No registry runs, so this needs the schema that the ledger has stored.
-    register(ledger, 2)
+    # An upgrade may fetch each schema once more. Afterwards the ledger needs no registry.
+    with registry_beside(ledger.port):
+        register(ledger, 2)
     ledger.restart()
+    register(ledger, 3)
     check_all(ledger, seen)
     ledger.stop()
+    restored.folder.mkdir()
+    restored.config.write_text(RESTORED_CONFIG.format(http=restored.port, registry=restored.port + Cluster.PORTS - 1))
     restored.start("--from-backup", site / "backup", "--epoch", str(seen["epoch"]), "--memory-mib", "512")
     check_rows(restored, seen)
 
 
 def main(binary: str, release: str, port: str) -> None:
-    registry = HTTPServer(("127.0.0.1", int(port) + Cluster.PORTS - 1), Registry)
-    threading.Thread(target=registry.serve_forever, daemon=True).start()
-    make_archives(Path(binary), f"{release}-cards", int(port), make)
+    with registry_beside(int(port)):
+        make_archives(Path(binary), f"{release}-cards", int(port), make)
 
 
 if __name__ == "__main__":

@@ -79,7 +79,10 @@ impl SettingsWatch<'_> {
     }
 
     fn noted(&self, found: Option<SettingsRecord>) -> SettingsRecord {
-        let mut record = found.unwrap_or_else(|| SettingsRecord::provisional(self.file.clone()));
+        // A command may have lengthened a limit since this node read its file.
+        let last_seen =
+            || self.gateway.settings.lock().clone().unwrap_or_else(|| self.file.clone());
+        let mut record = found.unwrap_or_else(|| SettingsRecord::provisional(last_seen()));
         let members = Vec::from_iter(self.configuration.members.iter().map(|node| &*node.name));
         record.note_file(self.name, &self.file, &members);
         record
@@ -111,7 +114,7 @@ impl SettingsWatch<'_> {
 /// All but the settings that are read afresh for each deletion.
 fn held_by_replica(record: &SettingsRecord) -> (LedgerSettings, bool) {
     let (retention_seconds, retention_mib, trim_sources_after_seconds) = Default::default();
-    let current = record.current.clone();
+    let current = record.for_replicas();
     let held =
         LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
     (held, record.is_registry_disputed())

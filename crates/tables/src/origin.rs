@@ -11,30 +11,38 @@ use ledgerline_protocol::topics::EarlierProducers;
 use ledgerline_protocol::{Checkpoint, KeyWindow};
 use serde::{Deserialize, Serialize};
 
-/// The ledger that some tables were taken from.
+/// The ledger that some tables were taken from. An export's checksum covers its serialized form, so a
+/// field that older exports lack must be left out while it has its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// Its id, in hexadecimal.
     pub ledger: String,
     /// The version of the application that it ran. Exports of earlier releases do not say.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u32>,
     /// Whether it is a cluster whose nodes have run.
     pub has_log_servers: bool,
     /// Whether it has ended with these tables, so that no event comes after them.
     pub is_final: bool,
+    /// Whether an operator has accepted that these tables lack its last events, in order to replace it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
     /// The `Idempotency-Time`s of the requests that it has run, as spans of milliseconds.
     pub request_times: Vec<(u64, u64)>,
     /// The ids that it and its forerunners have given to producers of native topics.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "are_unknown")]
     pub producers: EarlierProducers,
     /// When the tables were taken, in milliseconds since 1970.
     pub taken_ms: u64,
     /// For how much longer it would then have recognized a client's retry.
     pub key_window_left_ms: u64,
-    /// Its settings, if it has ended. Its successor inherits those that its own file leaves out.
+    /// Its settings, if it has ended or is given up. A successor inherits those that its file leaves out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settings: Option<LedgerSettings>,
+}
+
+fn are_unknown(producers: &EarlierProducers) -> bool {
+    *producers == EarlierProducers::default()
 }
 
 impl Origin {
@@ -50,6 +58,7 @@ impl Origin {
             ledger: format!("{:016x}", identity.ledger),
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final,
+            is_given_up: false,
             settings: record.map(|record| record.current),
             request_times: KeyWindow::times_ever(lanes),
             producers: lanes[0].earlier_producers.and_own_through(manifest.epoch()),
@@ -104,6 +113,13 @@ pub(crate) fn now_ms() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_origin_in_an_older_export_is_written_as_it_was_read() {
+        let text = r#"{"ledger":"1","has_log_servers":true,"is_final":true,"request_times":[],"taken_ms":5,"key_window_left_ms":0}"#;
+        let origin: Origin = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&origin).unwrap(), text);
+    }
 
     #[test]
     fn an_export_whose_clock_was_behind_does_not_shorten_the_wait_for_retries() {

@@ -19,6 +19,9 @@ pub struct SettingsRecord {
     files: BTreeMap<String, LedgerSettings>,
     /// The settings that the ledger has left behind. A file with one of their values is outdated.
     former: BTreeSet<LedgerSettings>,
+    /// Whether all files have gone back to a former registry. Either they or the ledger may be right.
+    #[serde(default)]
+    is_registry_in_doubt: bool,
 }
 
 impl SettingsRecord {
@@ -34,7 +37,7 @@ impl SettingsRecord {
     /// That of a ledger which has no record, and has seen only this file.
     pub fn provisional(current: LedgerSettings) -> SettingsRecord {
         let (files, former) = Default::default();
-        SettingsRecord { current, is_provisional: true, files, former }
+        SettingsRecord { current, is_provisional: true, files, former, is_registry_in_doubt: false }
     }
 
     /// The settings by which records may be deleted, unless those are not known yet.
@@ -42,18 +45,24 @@ impl SettingsRecord {
         (!self.is_provisional).then_some(self.current)
     }
 
+    /// The settings that a replica goes by. It asks no registry that may be the wrong one.
+    pub fn for_replicas(&self) -> LedgerSettings {
+        let mut settings = self.current.clone();
+        settings.schema_registry.take_if(|_| self.is_registry_in_doubt);
+        settings
+    }
+
     /// Carries out an operator's command. No file that a node has now can undo it.
     pub fn replace(&mut self, wanted: LedgerSettings) {
         self.former.insert(std::mem::replace(&mut self.current, wanted));
         self.former.extend(self.files.values().cloned());
-        self.is_provisional = false;
+        (self.is_provisional, self.is_registry_in_doubt) = (false, false);
     }
 
     /// Takes note of the file with which one of the `members` runs.
     ///
-    /// One file can only make the ledger keep more, or name its first registry. The files of all
-    /// members together can also change the registry and the accepted risks. None brings a former
-    /// value back, except to end a risk.
+    /// One file can only lengthen a limit to a new value, or name the first registry. The files of all
+    /// members together can also return to a longer limit, end a risk, or name a new registry or risk.
     pub fn note_file(&mut self, node: &str, file: &LedgerSettings, members: &[&str]) {
         let (earlier, before) =
             (self.files.insert(node.into(), file.clone()), self.current.clone());
@@ -61,9 +70,10 @@ impl SettingsRecord {
         let has_all = self.files.len() == members.len();
         for limit in &LIMITS {
             let wanted = (limit.of)(file);
-            if wanted > (limit.of)(&before)
-                && self.former.iter().all(|old| (limit.of)(old) != wanted)
-            {
+            let differs = |other: &LedgerSettings| (limit.of)(other) != wanted;
+            let all_agree =
+                has_all && earlier.iter().any(differs) && !self.files.values().any(differs);
+            if wanted > (limit.of)(&before) && (all_agree || self.former.iter().all(differs)) {
                 (limit.copy)(&mut self.current, file);
             }
         }
@@ -95,6 +105,12 @@ impl SettingsRecord {
         {
             self.current.schema_registry.clone_from(&file.schema_registry);
         }
+        if file.schema_registry == self.current.schema_registry {
+            self.is_registry_in_doubt = false;
+        } else if file.schema_registry.is_some() && earlier.is_some() && all_agree!(schema_registry)
+        {
+            self.is_registry_in_doubt = true;
+        }
         if self.is_provisional {
             self.drop_what_is_contested(file);
         }
@@ -123,11 +139,14 @@ impl SettingsRecord {
         current.is_some() && named != current && (named.is_none() || is_former)
     }
 
-    /// Whether some node's file names a registry that the ledger has never had. That may be the right
-    /// one, so it proves nothing if the ledger's lacks a schema.
+    /// Whether some node's file names a registry that the ledger has never had, or none names the
+    /// ledger's. Another may be the right one, so it proves nothing if the ledger's lacks a schema.
     pub fn is_registry_disputed(&self) -> bool {
         let known = || self.former.iter().chain([&self.current]);
-        let mut named = self.files.values().filter(|file| file.schema_registry.is_some());
-        named.any(|file| known().all(|had| had.schema_registry != file.schema_registry))
+        let named = || self.files.values().filter(|file| file.schema_registry.is_some());
+        let is_deserted = named().all(|file| file.schema_registry != self.current.schema_registry);
+        named().any(|file| {
+            is_deserted || known().all(|had| had.schema_registry != file.schema_registry)
+        })
     }
 }

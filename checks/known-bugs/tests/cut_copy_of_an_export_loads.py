@@ -17,5 +17,7 @@ with Rig() as rig:
     else:
         copy.mkdir()
     (copy / "wallets.csv").write_bytes(b"".join((export / "wallets.csv").read_bytes().splitlines(keepends=True)[:-1]))
-    code, said = cli("init", "--config", new.config, "--from", copy)
+    code, said = cli(
+        "init", "--config", new.config, "--from", copy, *(["--accept-missing-events"] if IS_CONTROL else [])
+    )
     verdict(code == 0, f"with 2 of the export's 3 wallets, `init` ended with {code}: {said.splitlines()[-1]}")

@@ -1,12 +1,9 @@
 """Several ledgers side by side, for the scripts about backups, failovers and starting over."""
 
 import itertools
-import json
 import re
-import subprocess
 import uuid
 
-from native import consume
 from rig import PORT, call, cli, eventually, fetch_json, must, transfer
 
 BROKER = PORT + 80
@@ -84,21 +81,6 @@ class Region:
         epoch = f"{self.checkpoint():020}"
         eventually(lambda: list(self.backup.glob(f"points/*-{epoch}-*.json")), "the checkpoint is copied")
         return epoch
-
-    def end(self):
-        "The first two steps of a planned move."
-        must("snapshot", "export", "--config", self.config, "--final")
-        eventually(lambda: cli("backup", "fence", "--from", self.backup)[0] == 0, "the backup has the end")
-        self.stop()
-
-    def produce(self, count):
-        "Sends transfers to the first partition."
-        events = b"\n".join(transfer(uuid.uuid4().hex, 1, 2, 1) for _ in range(count))
-        kcat = f"kcat -P -b 127.0.0.1:{self.kafka} -t transfers -p 0 -X enable.idempotence=true -X max.in.flight=1"
-        subprocess.run(kcat.split(), input=events, check=True)
-
-    def results(self):
-        return [json.loads(line) for line in consume("transfers.results", self.kafka)]
 
     def fence(self):
         return cli("backup", "fence", "--from", self.backup, "--accept-data-loss", "--old-ledger-stopped")

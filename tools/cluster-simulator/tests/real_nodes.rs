@@ -120,7 +120,8 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 #[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
     for mode in ["--pages", "--native", "--change-lanes"] {
-        let text = simulate(&["0..20", "--backup", mode]);
+        // Only about one seed in three has a follower overtaken, and every change draws them anew.
+        let text = simulate(&["0..50", "--backup", mode]);
         expect_paths(&text, &["moments restored", "followers killed", "followers overtaken"], 5);
     }
 }

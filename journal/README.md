@@ -162,6 +162,16 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [waking-node](waking-node.md): what a node that wakes from a pause asks of the brokers, and why one that woke alone stalled.
 - [returning-node](returning-node.md): a node that returns stays out until it is fast.
 
+## Curing kinds of bug
+
+- [backup-as-a-witness](backup-as-a-witness.md): a backup acts only on positive evidence.
+- [deriving-layouts](deriving-layouts.md): one derivation of a layout.
+- [ledger-settings](ledger-settings.md): the ledger owns its settings.
+- [naming-histories](naming-histories.md): naming histories, so that no reader skips a record.
+- [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
+- [running-time](running-time.md): ageing records by running time.
+- [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.
+
 ## Tools for operators
 
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.

@@ -199,3 +199,99 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`verify --recording` ran out of files and memory](verify-runs-out-of-files.md)
 - [`verify` passed a ledger that had lost everything, given an old snapshot](verify-trusts-an-old-snapshot.md)
 - [`wake-after-the-trim` always failed after `retire-lanes`](wake-after-the-trim-fails-after-retired-lanes.md)
+
+## Found in 0.2.0
+
+- [A balance with an old file undid later changes](a-balance-undoes-changes.md)
+- [A clock that had been ahead disarmed the guard against leaps](a-corrected-clock-disarms-the-guard.md)
+- [An embedded ledger that started with a fast clock deleted its records](a-fast-clock-at-a-start-deletes-records.md)
+- [A restore forgot the retention](a-restore-forgets-the-retention.md)
+- [A restore forgot the streams' settings](a-restore-forgets-the-streams.md)
+- [A return to a former registry by restarts decoded events wrongly](a-return-to-a-registry-is-ignored.md)
+- [`layout apply` took a schema's id from a former registry](a-schema-from-the-former-registry.md)
+- [Raising the retention a second time by restarts was ignored](a-second-raise-deletes-records.md)
+- [With a log server down, one slow clock stopped the time](a-slow-clock-and-a-dead-server.md)
+- [One wrong clock deleted every record of the native topics](a-wrong-clock-deletes-all-records.md)
+- [A wrong clock skipped the wait of starting over](a-wrong-clock-skips-the-wait.md)
+- [Accepted changes dropped the records of later transactions](accepted-changes-drop-later-outputs.md)
+- [`version activate` checked one build and activated another](activation-checks-another-build.md)
+- [A version was activated that could not parse the pending timers](activation-ignores-timers.md)
+- [Activating a version with an old file turned schemas off](an-activation-drops-schemas.md)
+- [An embedded ledger that started over ran a retry again](an-embedded-start-over-runs-a-retry.md)
+- [One outdated file deleted the records of native topics](an-old-file-deletes-records.md)
+- [One outdated file made retries run again](an-old-file-forgets-keys.md)
+- [One outdated file had valid events rejected](an-old-file-names-another-registry.md)
+- [One outdated file trimmed an outside Kafka's sources](an-old-file-trims-the-sources.md)
+- [`order-log apply` hung beside a dropped voter](apply-hangs-beside-a-dropped-voter.md)
+- [`order-log apply` succeeded before any lane had moved](apply-returns-before-lanes-move.md)
+- [A key that is an array was recorded as its first byte](array-keys.md)
+- [Avro's decimals and defaults were misread and miswritten](avro-decimals-and-defaults.md)
+- [Avro schemas that registries accept were unusable](avro-names-and-references.md)
+- [A union's record changed its shape when a branch was added](avro-union-changes-shape.md)
+- [A backup was called current while it lacked answered events](backup-claims-more-than-it-has.md)
+- [A binary batch ran as fragments if one of them looked like JSON](binary-batch-with-braces.md)
+- [A burst wedged a default producer](burst-wedges-a-producer.md)
+- [An event with a byte-order mark was rejected without a hint](byte-order-mark-in-an-event.md)
+- [A cancelled resize let an unchecked version through](cancel-skips-a-versions-checks.md)
+- [A build with another default changed stored rows](changed-default-changes-rows.md)
+- [A product that fitted was rejected as an overflow](decimal-product-overflows.md)
+- [One denied topic stopped all sources](denied-topic-stops-all-sources.md)
+- [A node that was leaving or cut off made its clients forget the others](doubtful-metadata-strands-clients.md)
+- [A dropped voter that returned on an empty disk was ignored](dropped-voter-returns-empty.md)
+- [A later version refused an earlier one's export](export-of-a-dropped-version.md)
+- [A follower's fast clock hid the backup's lag](fast-clock-hides-the-lag.md)
+- [A follower trusted a stale note of an embedded log's end](follower-trusts-a-stale-end.md)
+- [Garbled outcomes on disk passed for a divergence](garbled-outcomes-pass-for-a-divergence.md)
+- [Giving up two of three log servers left answers on one disk](giving-up-servers-leaves-one-disk.md)
+- [The moments after a hotfix could not be restored](hotfix-makes-moments-unrestorable.md)
+- [Records lost the ledger's headers over HTTP](http-hides-headers.md)
+- [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
+- [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
+- [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
+- [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
+- [A lagging registry rejected valid events](lagging-registry.md)
+- [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
+- [A lease was renewed without its backup](lease-renewed-without-its-backup.md)
+- [Losing the manifest of a resize ended the ledger](lost-manifest-of-a-resize.md)
+- [A lost manifest stopped every node](lost-manifest-stops-every-node.md)
+- [A lost segment and an outage of the store stopped a shard](lost-segment-and-an-outage.md)
+- [A lost segment hid intact records](lost-segment-hides-intact-records.md)
+- [Losing the newest settings brought back a shorter retention](lost-settings-bring-back-older-ones.md)
+- [Moving the checkpoint store left the log servers with two arbiters](moved-store-forks-the-order-log.md)
+- [Moving or starting over left records behind](moves-leave-records-behind.md)
+- [A newcomer with another assignor evicted a group after a failover](newcomer-evicts-a-group.md)
+- [Old log disks set the backup back](old-log-disks-set-the-backup-back.md)
+- [A planned move published outputs a second time](planned-move-repeats-outputs.md)
+- [A broken `changes_only` passed on a local index](promise-on-a-local-index.md)
+- [A value of one of Google's common types was taken for unsent](protobuf-built-in-types.md)
+- [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
+- [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)
+- [A rare kind of event was in no sample](rare-event-in-no-sample.md)
+- [`serve` was ready before its change feed was on](ready-before-the-feed.md)
+- [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
+- [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
+- [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
+- [A restore did not notice a lost segment](restore-drops-a-missing-segment.md)
+- [A restore took a changed default](restore-takes-a-changed-default.md)
+- [Two restores took the same leader epoch](restores-share-a-leader-epoch.md)
+- [A result that deserializers refuse had no header](results-that-consumers-refuse.md)
+- [A removed token worked for 30 s on a new Kafka connection](revoked-token-on-a-new-connection.md)
+- [A rival founder overwrote a new lane](rival-founders-overwrite-a-lane.md)
+- [Rows expired while a full order log stalled the ledger](rows-expire-in-a-stall.md)
+- [The same bytes were said to differ](same-body-said-to-differ.md)
+- [An event without a scope hung on a row that was never committed](scouts-on-impossible-rows.md)
+- [The shared log acknowledged a write that it had lost](shared-log-acknowledges-a-lost-write.md)
+- [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
+- [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
+- [The sink followed the feed into another history](sink-follows-another-history.md)
+- [On a slow ledger, `layout apply` ran round after round](slow-ledger-runs-every-round.md)
+- [A zone with most of the nodes kept its clients while it was split off](split-off-zone-keeps-its-clients.md)
+- [An event got a time from before a pause](stale-time-after-a-pause.md)
+- [Starting over activated a version unchecked](starting-over-activates-a-version.md)
+- [A ledger that started over gave out its forerunner's producer ids](starting-over-reuses-producer-ids.md)
+- [Starting over after a wrong clock stranded enqueued events](starting-over-strands-enqueued-events.md)
+- [A group of static members never read new partitions](static-group-misses-new-partitions.md)
+- [Empty rows, totals and unreadable timers were loaded](stray-rows-in-starting-tables.md)
+- [A stuck replica said that an output had no more records](stuck-replica-serves-empty-pages.md)
+- [A time out of range was applied as the year 9999](time-is-clamped.md)
+- [A bucket that lists in no order left holes in the backup](unordered-listing-leaves-holes.md)

@@ -234,6 +234,9 @@ impl CheckpointStore {
             self.claim().await?;
             self.objects.mark_locations(attempt).await?;
         }
+        // An interrupted restore of a later moment leaves these, and retention would go by their age.
+        // They are listed while no node can write, and only the winner of a race deletes them.
+        let strays = self.topics_shelf(0).paths_after(genesis.manifest.epoch()).await?;
         self.objects.put(&genesis_path(attempt), document::encode(&genesis)).await?;
         let root = Root {
             identity: identity.clone(),
@@ -247,6 +250,7 @@ impl CheckpointStore {
             self.objects.delete(vec![genesis_path(attempt)]).await?;
             return Err(self.already_holds_a_ledger());
         }
+        self.objects.delete(strays).await?;
         self.newest_manifest().await?;
         self.forget_staged().await
     }

@@ -64,8 +64,9 @@ pub struct Ancestry {
     /// The id of the first ledger in the line, by which Kafka clients know the topics.
     pub founder: u64,
     /// Whether it has replaced its parent, whose backup was fenced. Any other is only a copy.
-    #[serde(default)]
-    pub has_taken_over: bool,
+    /// Ledgers that were restored before format 7 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_taken_over: Option<bool>,
 }
 
 /// One node of a configuration.

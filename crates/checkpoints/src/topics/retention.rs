@@ -89,6 +89,19 @@ impl Shelf {
         Ok(doomed.iter().map(|(_, bytes)| bytes).sum())
     }
 
+    /// The segments that were saved after `epoch`, and their spare indexes.
+    pub(crate) async fn paths_after(&self, epoch: Epoch) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for folder in [&self.folder, &self.spares] {
+            let listed = self.objects.list(folder).await?.into_iter().map(|object| object.path);
+            paths.extend(listed.filter(|path| {
+                let name = SegmentName::parse(path.trim_end_matches(SPARE_SUFFIX), folder);
+                name.is_some_and(|name| name.epoch > epoch)
+            }));
+        }
+        Ok(paths)
+    }
+
     /// Each with its size, oldest first.
     async fn segments(&self) -> Result<Vec<(SegmentName, u64)>> {
         let listed = self.objects.list(&self.folder).await?.into_iter();

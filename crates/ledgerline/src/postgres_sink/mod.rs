@@ -97,7 +97,7 @@ impl PostgresSink {
             let is_heir = identity.configuration.ancestry.is_some_and(|ancestry| {
                 let is_related = ancestry.parent == other.ledger
                     || ancestry.founder == other.founder.unwrap_or(other.ledger);
-                is_related && ancestry.has_taken_over
+                is_related && ancestry.has_taken_over == Some(true)
             });
             ensure!(
                 is_heir && copied < store.histories().await?.current,

@@ -143,7 +143,7 @@ impl Restore {
             parent: old.ledger,
             epoch: self.epoch(),
             founder: old.founder(),
-            has_taken_over: self.takes_over(),
+            has_taken_over: Some(self.takes_over()),
         });
         if self.takes_over() {
             self.backup.appoint_heir(target).await?;
@@ -223,8 +223,20 @@ pub async fn check_restored(
             _ => backup.route_to(moment).await?.epoch == ancestry.epoch,
         })
     };
+    let may_be_mistaken =
+        matches!(moment, Moment::Latest) && ancestry.has_taken_over == Some(false);
     let is_same = match is_same.await {
         _ if matches!(moment, Moment::Epoch(epoch) if epoch != ancestry.epoch) => false,
+        Err(error) if is_restart && may_be_mistaken => {
+            return Err(error.context(format!(
+                "{} holds only a copy as of epoch {}, and {} cannot be read to see whether a failover \
+                 has begun. To take over, name an empty location and a readable backup. To run the \
+                 copy, leave out --from-backup",
+                target.url(),
+                ancestry.epoch,
+                location.url
+            )));
+        }
         Err(_) if is_restart => true,
         known => known?,
     };

@@ -129,3 +129,48 @@ fn a_restore_makes_a_lost_segment_again_however_many_the_backup_has() {
     let brokers = site.config("new").nodes[0].kafka.clone().unwrap();
     assert_eq!(consume(&brokers, "transfers.posted", 10)[9].0, 9);
 }
+
+#[test]
+fn a_restore_deletes_the_later_segments_of_an_interrupted_one() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let last = small_backup(&site, &traffic);
+    let name = format!("{:020}-{:020}-{:016x}.segment", last + 1_000_000, 1, 1);
+    // This ledger only provides a configuration file.
+    drop(site.serve("new", "--from-backup backup"));
+    let store = site.path("again/checkpoints");
+    let mut config = site.config("new");
+    config.checkpoints.url = store.to_str().unwrap().into();
+    let target = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
+    futures::executor::block_on(target.claim()).unwrap();
+    let strays = [format!("records/{name}"), format!("spare-indexes/records/{name}.indexes")];
+    let strays = strays.map(|path| store.join("topics").join(path));
+    for stray in &strays {
+        fs::create_dir_all(stray.parent().unwrap()).unwrap();
+        fs::write(stray, "of a later moment").unwrap();
+    }
+    fs::copy(site.path("new/ledgerline.toml"), site.path("again/ledgerline.toml")).unwrap();
+    let _restored = site.serve("again", "--from-backup backup");
+    assert!(!strays.iter().any(|stray| stray.exists()));
+    let brokers = site.config("again").nodes[0].kafka.clone().unwrap();
+    assert_eq!(consume(&brokers, "transfers.posted", 10)[9].0, 9);
+}
+
+#[test]
+fn without_the_backup_a_takeover_restarts_but_a_drill_does_not_pass_for_one() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    small_backup(&site, &traffic);
+    site.serve("drill", "--from-backup backup").stop();
+    site.succeeds("backup fence --from backup --accept-data-loss --old-ledger-stopped");
+    site.serve("heir", "--from-backup backup").stop();
+    fs::remove_dir_all(site.path("backup")).unwrap();
+
+    let mut drill = site.start("drill", &Site::serve_words("drill", "--from-backup backup"));
+    let exit = eventually("the drill's ledger is refused", || {
+        assert!(!site.status("drill").contains("Every node is ready"));
+        drill.0.try_wait().unwrap()
+    });
+    assert!(!exit.success());
+    assert_holds(&site.read("drill.log"), "holds only a copy");
+    site.serve("drill", "").stop();
+    site.serve("heir", "--from-backup backup").stop();
+}

@@ -30,8 +30,8 @@ Kafka may hold only the first part of its last epoch. The digest of its last rec
 
 ## When a page may be empty
 
-A node's readiness is cheap to consult, but it is seconds old, and a reader that has just had a result expects its records. So an empty page costs an ordered read, as the Kafka port's end offsets already did.
+A node's readiness is cheap to consult, but it is seconds old, and a reader that has just had a result expects its records. So an empty page needs a fresh proof.
 
-We overlooked that such an epoch leads to a checkpoint, and that to a marker. With a sink that asked every second, the independent check found that an idle ledger never came to rest (seed 22775). The sink now waits 6 s for a marker, and so leaves a silent node after 10 s in place of 5. A way to vouch without an epoch would be better.
+The first form ordered a read, as the Kafka port's end offsets do. But every epoch leads to a checkpoint, and that to a marker, and the independent check found that a polled ledger never came to rest (seed 22775). We first blamed the sink, which that run did not have. A node now asks one lane's leader for its end, and waits until it has read that far and done every epoch that it then knows of.
 
 None of these options was measured.

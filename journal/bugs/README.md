@@ -237,6 +237,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A product that fitted was rejected as an overflow](decimal-product-overflows.md)
 - [One denied topic stopped all sources](denied-topic-stops-all-sources.md)
 - [A node that was leaving or cut off made its clients forget the others](doubtful-metadata-strands-clients.md)
+- [A drill's ledger passed for the takeover while the backup was unreadable](drill-passes-for-the-takeover.md)
 - [A dropped voter that returned on an empty disk was ignored](dropped-voter-returns-empty.md)
 - [A later version refused an earlier one's export](export-of-a-dropped-version.md)
 - [A follower's fast clock hid the backup's lag](fast-clock-hides-the-lag.md)
@@ -248,6 +249,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
+- [The remains of an interrupted restore made retention delete new records](interrupted-restore-wipes-new-records.md)
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)

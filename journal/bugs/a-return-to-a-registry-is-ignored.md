@@ -15,3 +15,5 @@ apply` decides.
 **Its cost.** In a ledger of one node, such a file makes events of new schemas wait.
 
 **The test.** `the_registry_changes_once_all_files_agree_and_never_back`.
+
+**What is left.** `return_to_a_registry_swaps_payer_and_payee` still shows its bug. For some seconds after the restarts, a node asks the other registry. Release 0.2.0 did not have this bug, but the one that the record cures needs only one outdated file, and lasts.

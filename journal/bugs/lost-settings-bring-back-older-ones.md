@@ -14,3 +14,5 @@ it again from their files.
 **Its cost.** One more write for each change.
 
 **The test.** `a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones`.
+
+**What is left.** `lost_settings_revision_deletes_records` still shows its bug if the revision is lost before any node has read it. The nodes then make the record again from their own files.

@@ -21,13 +21,10 @@ use tokio::time::timeout;
 
 use super::failures::{MustLoad, Passing};
 
-const CHANGES_WAIT: Duration = Duration::from_secs(1);
-/// An empty page costs the ledger an epoch, and so a checkpoint and a marker. An idle ledger would
-/// never rest if it were asked often.
-const MARKERS_WAIT: Duration = Duration::from_secs(6);
+const WAIT_MS: u64 = 1000;
 const PAGE_RECORDS: u64 = 10_000;
-/// A node that takes this long beyond the wait is left for the next.
-const NODE_PATIENCE: Duration = Duration::from_secs(4);
+/// A node that takes this long is left for the next.
+const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// After so many failures the nodes are looked up again, as a reconfiguration may have replaced them.
 const FAILURES_PER_LOOK: usize = 10;
@@ -219,10 +216,8 @@ impl Feed {
         cursor: &mut Cursor,
         limit: u64,
     ) -> Result<String> {
-        let wait = if topic == self.markers { MARKERS_WAIT } else { CHANGES_WAIT };
         loop {
-            let mut query =
-                format!("wait_ms={}&limit={}", wait.as_millis(), limit.min(PAGE_RECORDS));
+            let mut query = format!("wait_ms={WAIT_MS}&limit={}", limit.min(PAGE_RECORDS));
             query.extend(cursor.offset.map(|offset| format!("&offset={offset}")));
             query.extend(cursor.history.map(|history| format!("&history={history}")));
             let (turn, config) = (self.turn.load(Relaxed), self.config.lock().await.clone());
@@ -231,7 +226,7 @@ impl Feed {
             let url = format!("{base}/v1/outputs/{topic}/partitions/{partition}/records?{query}");
             let (client, is_new) = self.client(&config).await?;
             let answer = async {
-                let response = client.get(url).timeout(wait + NODE_PATIENCE).send().await?;
+                let response = client.get(url).send().await?;
                 Ok::<_, reqwest::Error>((response.status(), response.text().await?))
             };
             let problem = match answer.await {

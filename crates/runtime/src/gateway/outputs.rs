@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use ledgerline_config::NodeConfig;
 use ledgerline_protocol::topics::PartitionId;
-use ledgerline_protocol::{OutputTopic, Partition};
+use ledgerline_protocol::{Epoch, OutputTopic, Partition};
 use ledgerline_support::{HistoryName, OutputPage, PageWanted};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Failure, Gateway, Running};
@@ -88,6 +89,14 @@ impl Gateway {
         }
     }
 
+    /// An epoch that no epoch of the order log lies beyond, if that can be found without adding one.
+    pub(crate) async fn latest_logged(&self) -> Option<Epoch> {
+        self.with_replica(|running| running.log.order.until_read()).await.ok()??.await;
+        let (asker, report) = oneshot::channel();
+        self.with_replica(|running| running.questions.try_send(asker)).await.ok()?.ok()?;
+        report.await.ok().filter(|report| report.caught_up).map(|report| report.begun)
+    }
+
     async fn read_kafka(&self, wanted: PageWanted, current: u32) -> Result<OutputPage, Failure> {
         let read = |running: &Running| running.log.sink.as_ref().map(|sink| sink.read(wanted));
         let read = self.with_replica(read).await?.ok_or_else(|| unavailable(UNREADABLE))?;
@@ -112,7 +121,8 @@ async fn read_own(
     let wait_until = Instant::now() + wanted.wait;
     let id = PartitionId::of_output(wanted.partition).ok_or_else(|| unavailable(UNREADABLE))?;
     let extent = || records.extent(id).ok_or_else(|| unavailable(UNREADABLE));
-    let true_end = async || records.end(id).await.map_err(|_| unavailable(END_UNKNOWN));
+    let true_end =
+        async || records.end_without_an_epoch(id).await.map_err(|_| unavailable(END_UNKNOWN));
     let name = HistoryName::of_native_topic(founder, records.history());
     let from = wanted.offset.unwrap_or(extent()?.start);
     if let Some(known) = wanted.history.filter(|known| *known != name) {

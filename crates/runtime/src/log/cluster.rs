@@ -219,6 +219,10 @@ impl Order for ClusterOrder {
         }
     }
 
+    fn until_read(&self) -> Option<BoxFuture<'static, ()>> {
+        self.order.until_read().filter(|_| !self.has_ended).map(FutureExt::boxed)
+    }
+
     fn ran(&self, epoch: Epoch) {
         self.order.ran(epoch);
     }

@@ -33,6 +33,12 @@ pub trait Order: Send + Sync {
     /// Carries out [`LogCommand::Append`].
     fn append(&self, lane: LaneId, record: Bytes);
 
+    /// Ends once the replica has taken in a batch of every epoch that the order log has by now. It
+    /// adds nothing to that log. `None` if it cannot tell.
+    fn until_read(&self) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
     /// Says that the replica has run some of this epoch, which took a batch of every lane.
     fn ran(&self, _epoch: Epoch) {}
 

@@ -38,7 +38,7 @@ pub(super) struct Rounds {
     begun: AtomicU64,
     /// The last that has succeeded. It is locked while one runs.
     succeeded: Mutex<u64>,
-    /// When that one began.
+    /// When this node was last known to be level with the ledger.
     level_at: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -169,6 +169,29 @@ impl Records {
         })
     }
 
+    /// As [`Self::end`], but it lets an idle ledger rest, so that readers may poll. Every epoch leads
+    /// to a checkpoint, and that to a marker of the change feed.
+    pub(crate) async fn end_without_an_epoch(&self, id: PartitionId) -> Result<u64, Unavailable> {
+        let began = Instant::now();
+        match timeout(LAG_PATIENCE, self.gateway.latest_logged()).await.or(Err(Unavailable))? {
+            Some(epoch) => self.reach(epoch, began).await?,
+            None => self.level().await?,
+        }
+        Ok(self.extent(id).ok_or(Unavailable)?.end)
+    }
+
+    /// Waits until this node has done `epoch`, which was the ledger's latest at `as_of` or later.
+    async fn reach(&self, epoch: Epoch, as_of: Instant) -> Result<(), Unavailable> {
+        let done = async {
+            while self.gateway.topics.shown_through() < epoch {
+                sleep(DONE_POLL).await;
+            }
+        };
+        timeout(LAG_PATIENCE, done).await.or(Err(Unavailable))?;
+        *self.gateway.topics.rounds.level_at.lock() = Some(as_of);
+        Ok(())
+    }
+
     /// Whether this node is known to have done every epoch that is older than this.
     pub(crate) fn was_level_within(&self, age: Duration) -> bool {
         self.gateway.topics.rounds.level_at.lock().is_some_and(|at| at.elapsed() < age)
@@ -210,13 +233,8 @@ impl Records {
         if *succeeded <= asked_after && !planted!("a-lagging-node-tells-its-own-end") {
             let (round, began) = (rounds.begun.fetch_add(1, SeqCst) + 1, Instant::now());
             let epoch = self.gateway.read(&[]).await.or(Err(Unavailable))?.epoch;
-            let done = async {
-                while self.gateway.topics.shown_through() < epoch {
-                    sleep(DONE_POLL).await;
-                }
-            };
-            timeout(LAG_PATIENCE, done).await.or(Err(Unavailable))?;
-            (*succeeded, *rounds.level_at.lock()) = (round, Some(began));
+            self.reach(epoch, began).await?;
+            *succeeded = round;
         }
         Ok(())
     }

@@ -39,6 +39,11 @@ impl EmbeddedLog {
 }
 
 impl Order for EmbeddedLog {
+    /// Its one replica has begun every epoch itself.
+    fn until_read(&self) -> Option<futures::future::BoxFuture<'static, ()>> {
+        Some(Box::pin(async {}))
+    }
+
     fn read(&self, _lane: LaneId, offset: i64, _only_receipts: bool) {
         self.order_log.read(offset as u64);
     }

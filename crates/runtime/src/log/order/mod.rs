@@ -81,6 +81,8 @@ pub struct OrderLog {
 struct Lane {
     appends: mpsc::Sender<Bytes>,
     reads: mpsc::UnboundedSender<(i64, bool)>,
+    /// The replica has taken in every record before this offset.
+    taken: watch::Sender<i64>,
 }
 
 impl OrderLog {
@@ -150,7 +152,7 @@ impl OrderLog {
             let reader =
                 Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
             tasks.spawn(reader.run(requests));
-            (id, Lane { appends, reads })
+            (id, Lane { appends, reads, taken: watch::Sender::default() })
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
@@ -190,7 +192,23 @@ impl OrderLog {
     }
 
     pub(super) fn read(&self, lane: LaneId, offset: i64, only_receipts: bool) {
-        let _ = self.lanes[&lane].reads.send((offset, only_receipts));
+        let Lane { reads, taken, .. } = &self.lanes[&lane];
+        let _ = reads.send((offset, only_receipts));
+        if !only_receipts {
+            taken.send_replace(offset);
+        }
+    }
+
+    /// Every epoch has a batch in every lane, so one lane's leader can tell.
+    pub(super) fn until_read(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let (&LaneId(lane), Lane { taken, .. }) = self.lanes.first_key_value()?;
+        let (client, mut taken) = (self.client.clone(), taken.subscribe());
+        Some(async move {
+            let end = client.history(lane).await.end();
+            if taken.wait_for(|&taken| taken >= end).await.is_err() {
+                std::future::pending().await
+            }
+        })
     }
 
     pub(super) fn ran(&self, epoch: Epoch) {

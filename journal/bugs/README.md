@@ -240,6 +240,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A drill's ledger passed for the takeover while the backup was unreadable](drill-passes-for-the-takeover.md)
 - [A dropped voter that returned on an empty disk was ignored](dropped-voter-returns-empty.md)
 - [A later version refused an earlier one's export](export-of-a-dropped-version.md)
+- [A restore that fell back ran a rejected poison event](fallback-restore-runs-a-poison-event.md)
 - [A follower's fast clock hid the backup's lag](fast-clock-hides-the-lag.md)
 - [A follower trusted a stale note of an embedded log's end](follower-trusts-a-stale-end.md)
 - [Garbled outcomes on disk passed for a divergence](garbled-outcomes-pass-for-a-divergence.md)
@@ -286,6 +287,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
+- [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)
 - [On a slow ledger, `layout apply` ran round after round](slow-ledger-runs-every-round.md)
 - [A zone with most of the nodes kept its clients while it was split off](split-off-zone-keeps-its-clients.md)
 - [An event got a time from before a pause](stale-time-after-a-pause.md)

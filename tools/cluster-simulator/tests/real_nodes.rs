@@ -122,7 +122,8 @@ fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
     for mode in ["--pages", "--native", "--change-lanes"] {
         // Only about one seed in three has a follower overtaken, and every change draws them anew.
         let text = simulate(&["0..50", "--backup", mode]);
-        expect_paths(&text, &["moments restored", "followers killed", "followers overtaken"], 5);
+        expect_paths(&text, &["moments restored", "followers killed"], 13);
+        expect_paths(&text, &["followers overtaken"], 5);
     }
 }
 

@@ -13,9 +13,13 @@ fn simulate(arguments: &[&str]) -> String {
     text.into()
 }
 
+fn count_of(text: &str, path: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_suffix(path)?.trim().parse().ok())
+}
+
 fn expect_paths(text: &str, paths: &[&str], least: u64) {
     for what in paths {
-        let count = text.lines().find_map(|line| line.strip_suffix(what)?.trim().parse().ok());
+        let count = count_of(text, what);
         assert!(count >= Some(least), "the seeds show `{what}` only {count:?} times");
     }
 }
@@ -51,13 +55,17 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "state stores reopened",
         "state syncs",
         "tables that left RocksDB",
-        "tables that turned to inserts",
         "tables written out",
         "twins",
         "unsynced writes lost",
         "versions activated",
     ];
     expect_paths(&text, &rare_paths, 10);
+
+    // This path is too rare for 200 seeds to show it ten times.
+    let (path, texts) = ("tables that turned to inserts", [text, simulate(&["200..400"])]);
+    let count: u64 = texts.iter().filter_map(|text| count_of(text, path)).sum();
+    assert!(count >= 10, "the seeds show `{path}` only {count} times");
 }
 
 #[test]
@@ -119,9 +127,11 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 
 #[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
-    for mode in ["--pages", "--native", "--change-lanes"] {
+    // With `--change-lanes`, seed 44 is the expected failure `new_backup_gets_a_gap`.
+    for (seeds, mode) in [("0..50", "--pages"), ("0..50", "--native"), ("0..44", "--change-lanes")]
+    {
         // Only about one seed in three has a follower overtaken, and every change draws them anew.
-        let text = simulate(&["0..50", "--backup", mode]);
+        let text = simulate(&[seeds, "--backup", mode]);
         expect_paths(&text, &["moments restored", "followers killed"], 13);
         expect_paths(&text, &["followers overtaken"], 5);
     }

@@ -233,6 +233,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 | [release-check](runs/release-check.md) | the check of version 0.2, where its features meet |
 | [new-seeds](runs/new-seeds.md) | new seeds of both simulators, with random sets of flags |
 | [planted-bugs](runs/planted-bugs.md) | the planted bugs, run again after the fixes |
+- [first-fixes-of-0.2](runs/first-fixes-of-0.2.md): what the first fixes after 0.2.0 cost, and what independent tests found.
 
 ## Older words
 

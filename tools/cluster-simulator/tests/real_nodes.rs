@@ -135,6 +135,7 @@ fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
         expect_paths(&text, &["moments restored", "followers killed"], 13);
         expect_paths(&text, &["followers overtaken"], 5);
     }
+    simulate(&["45..50", "--backup", "--change-lanes"]);
 }
 
 #[test]

@@ -137,6 +137,8 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
     drop(site.serve("new", "--from-backup backup"));
     assert_eq!(files_in(&site.path("backup")), before);
     fs::remove_dir_all(site.path("backup")).unwrap();
-    let _restarted = site.serve("new", "--from-backup backup");
+    // The backup was not fenced, so this is a copy, which must not pass for the takeover.
+    site.refuses(&Site::serve_words("new", "--from-backup backup"), "holds only a copy");
+    let _restarted = site.serve("new", "");
     goes_on(&site, &traffic, "new", last);
 }

@@ -26,7 +26,7 @@ with Ledger() as rig:
     old.stop()
     need(old.fence()[0] == 0, "the fence failed")
     rig.start_one_broker()
-    new.create("--from-backup", old.backup)
+    new.create("--accept-missing-results", "--from-backup", old.backup)
     new.pay()
     new.checkpoint()
     new.start_follower()

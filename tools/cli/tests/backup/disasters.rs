@@ -1,5 +1,6 @@
 //! Losing every node, log server and the first store under load.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -118,17 +119,19 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
     drop((follower, ledger));
 
     let (before, mut kills) = (files_in(&site.path("backup")), 0);
-    let written = || [files_in(&site.path("new")), files_in(&site.path("tmp"))].concat().len();
+    let is_created = || !files_in(&site.path("new/checkpoints/manifests")).is_empty();
     let mut goal = 1;
-    while files_in(&site.path("new/checkpoints/manifests")).is_empty() {
+    while !is_created() {
+        // Each try begins by deleting files, so it is killed once it has had one more than the last.
+        let (leftovers, mut written) = (files_in(&site.path("tmp")), BTreeSet::new());
         let mut restoring = site.start("new", &Site::serve_words("new", "--from-backup backup"));
-        let in_target = || files_in(&site.path("new")).len();
-        let had = in_target();
-        while written() < goal && in_target() <= had {
+        while written.len() < goal && !is_created() {
             assert_eq!(restoring.0.try_wait().unwrap(), None, "{}", site.read("new.log"));
+            let files = ["new", "tmp"].into_iter().flat_map(|name| files_in(&site.path(name)));
+            written.extend(files.filter(|file| !leftovers.contains(file)));
         }
         drop(restoring);
-        (goal, kills) = (goal.max(written()) + 1, kills + 1);
+        (goal, kills) = (goal + 1, kills + 1);
         if site.path("new/loading").exists() && !site.path("new/checkpoints/ledger.json").exists() {
             site.refuses(&Site::serve_words("new", ""), "was interrupted");
         }

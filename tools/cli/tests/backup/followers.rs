@@ -49,11 +49,18 @@ fn outrun_the_log(site: &Site, traffic: &Traffic, url: &str) {
 #[test]
 fn followers_that_are_killed_paused_and_run_twice_leave_one_unbroken_backup() {
     let ((site, traffic, url), mut dice) = (small_cluster(), StdRng::seed_from_u64(3));
-    // The first ones are killed as soon as they have written one more file.
+    // The first ones are killed as soon as they have begun one more file. Every fourth may finish
+    // it, or none would on an idle machine.
+    let mut tries = 0;
     while site.spans("backup").is_empty() {
-        let had = files_in(&site.path("backup")).len();
+        tries += 1;
+        let count = || {
+            let files = files_in(&site.path("backup")).into_iter();
+            files.filter(|file| tries % 4 > 0 || !file.to_string_lossy().contains('#')).count()
+        };
+        let had = count();
         let mut follower = site.start_follower("old", "--to backup");
-        while files_in(&site.path("backup")).len() <= had {
+        while count() <= had {
             assert_eq!(follower.0.try_wait().unwrap(), None);
         }
     }

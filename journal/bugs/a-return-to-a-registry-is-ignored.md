@@ -16,4 +16,8 @@ apply` decides.
 
 **The test.** `the_registry_changes_once_all_files_agree_and_never_back`.
 
-**What is left.** `return_to_a_registry_swaps_payer_and_payee` still shows its bug. For some seconds after the restarts, a node asks the other registry. Release 0.2.0 did not have this bug, but the one that the record cures needs only one outdated file, and lasts.
+**The second fix.** The node that restarted first still asked the other registry for some seconds. A node whose file
+names another registry than the ledger's now reads the record again before it takes a schema. So its new schemas also
+wait for an absent checkpoint store. The script's event now waits for `settings apply`, which the script reports as a
+failed set-up. The test is `no_schema_is_taken_from_a_registry_that_the_ledger_has_just_left`, which was not run
+without the fix.

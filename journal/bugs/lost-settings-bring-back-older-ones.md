@@ -15,4 +15,7 @@ it again from their files.
 
 **The test.** `a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones`.
 
-**What is left.** `lost_settings_revision_deletes_records` still shows its bug if the revision is lost before any node has read it. The nodes then make the record again from their own files.
+**The second fix.** The script still lost the results if no node had read the revision, as the nodes' own files were the
+shorter ones. The superseded revision now becomes a copy of the new one, and a node's start mends a lost copy. That
+costs one more write for each change, and three more requests at each start. The test now loses the newest file three
+times under a short file, and failed before.

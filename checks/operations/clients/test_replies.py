@@ -1,6 +1,8 @@
 """What the libraries send, and what they conclude from replies that a real ledger seldom gives."""
 
 import contextlib
+import decimal
+import enum
 import json
 import os
 import socket
@@ -12,6 +14,7 @@ from typing import NamedTuple
 from unittest import mock
 from urllib.parse import parse_qsl
 
+from ledgerline_client import Client
 from support import PATIENCE_S, Driver, eventually
 
 OVERLOADED = (429, b'{"error":"overloaded"}')
@@ -251,6 +254,12 @@ class Replies:
 
 class Python(Replies, unittest.TestCase):
     language = "python"
+
+    def test_an_enum_or_a_decimal_is_looked_up_by_its_value(self):
+        name, rank = enum.Enum("Name", {"ADA": "ada"}, type=str), enum.Enum("Rank", {"FIRST": 1}, type=int)
+        with Client(self.serve(lambda _: (200, b'{"rows":[]}'))) as client:
+            client.find("by_name", name.ADA, rank.FIRST, decimal.Decimal("1E+3"))
+        self.assertIn("?value=ada,1,1000&", self.copies[0].path)
 
 
 class Java(Replies, unittest.TestCase):

@@ -91,7 +91,7 @@ impl<E: DeserializeOwned> Codec<E> for Json {
         if let Some(fields) = Fields::of(value) {
             return fields.deserialize();
         }
-        serde_json::from_slice(value)
+        crate::numbers::from_json(value)
             .map_err(|error| Rejection::new(Rejection::MALFORMED).with_detail(error.to_string()))
     }
 }

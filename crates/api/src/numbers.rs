@@ -1,4 +1,4 @@
-//! Giving a decimal the text of a JSON number, of which serde passes on only the nearest double.
+//! Reading JSON numbers exactly. A decimal needs a number's text, of which serde passes on only a double.
 //!
 //! Under `flatten`, `tag` and `untagged`, serde has made that double before it knows the field's type,
 //! so no deserializer could hand the text over. Instead, an event in which a decimal has met a double
@@ -8,7 +8,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
+use serde::de::DeserializeOwned;
+
 use crate::Fields;
+use crate::rules::Rules;
 
 /// A double keeps any 15 digits.
 const DIGITS_OF_DOUBLE: usize = 15;
@@ -19,6 +22,32 @@ type Texts = BTreeMap<u64, Option<String>>;
 thread_local! {
     static HAS_MET_DOUBLE: Cell<bool> = const { Cell::new(false) };
     static TEXTS: RefCell<Texts> = const { RefCell::new(Texts::new()) };
+}
+
+/// Parses JSON, with the nearest double for each number.
+///
+/// `serde_json` can miss that by a bit. Its feature that mends this would change the replay of older
+/// batches, so an event with such a number is parsed again, by a fork that has the feature on.
+pub(crate) fn from_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    let parsed = serde_json::from_slice(json)?;
+    let is_missed =
+        |text| !is_short(text) && doubles_of(text).is_some_and(|[given, nearest]| given != nearest);
+    if Rules::are_first() || !json_numbers(json).any(is_missed) {
+        return Ok(parsed);
+    }
+    // The fork cannot make a `serde_json::value::RawValue`.
+    Ok(serde_json_lenient::from_slice(json).unwrap_or(parsed))
+}
+
+/// Whether every parser finds the nearest double for this number, and that keeps its digits.
+fn is_short(text: &str) -> bool {
+    text.len() <= DIGITS_OF_DOUBLE && !text.contains(['e', 'E'])
+}
+
+/// The double that `serde_json` makes of a number, and the nearest one. An integer of 64 bits has none.
+fn doubles_of(text: &str) -> Option<[f64; 2]> {
+    let number = text.parse().ok().filter(serde_json::Number::is_f64)?;
+    Some([number.as_f64()?, text.parse().ok()?])
 }
 
 /// What `parse` makes of `event`, when each decimal in it is read from its number's text.
@@ -38,14 +67,12 @@ fn parse_again<T>(event: &[u8], parse: impl Fn() -> T) -> Option<T> {
         }
     }
 
-    let is_short = |text: &str| text.len() <= DIGITS_OF_DOUBLE && !text.contains(['e', 'E']);
     if Fields::of(event).is_some() || json_numbers(event).all(is_short) {
         return None;
     }
     let mut texts = Texts::new();
     for text in json_numbers(event) {
-        let number = text.parse().ok().filter(serde_json::Number::is_f64);
-        if let Some(double) = number.and_then(|number| number.as_f64()) {
+        for double in doubles_of(text).into_iter().flatten() {
             let plain = Some(without_exponent(text).unwrap_or_else(|| text.into()));
             let known = texts.entry(double.to_bits()).or_insert_with(|| plain.clone());
             if *known != plain {

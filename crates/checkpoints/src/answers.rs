@@ -58,6 +58,7 @@ impl CheckpointStore {
     pub async fn accept_changed_results(&self, ends: &[(Partition, PublishedEnd)]) -> Result<()> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
+        self.forget_refused_builds().await?;
         self.put_list(PUBLISHED_ENDS, ends).await?;
         self.begin_history_after(newest).await?;
         let accepted = self.accepted_changes().await? + 1;

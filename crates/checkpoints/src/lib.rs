@@ -58,6 +58,7 @@ extern crate ledgerline_planted;
 
 mod ages;
 mod answers;
+mod builds;
 mod cases;
 mod columns;
 mod configurations;
@@ -128,6 +129,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::ages::Ages;
+pub use self::builds::KnownBuilds;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Checked, Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};

@@ -1,7 +1,8 @@
 //! The record of the settings that the ledger owns.
 //!
 //! Each change takes the next revision by a conditional create, so no writer undoes another's. The one
-//! before is then emptied, since it may keep less. So if the newest is lost, there is no record.
+//! before then becomes a copy of it, and the earlier copy is emptied, since it may keep less. So the
+//! record outlasts the loss of one file, and after that of two there is none.
 
 use ledgerline_config::{Config, LedgerSettings, SettingChange, SettingsRecord};
 
@@ -32,39 +33,43 @@ impl CheckpointStore {
     }
 
     /// Replaces the record by what `change` makes of it, and returns that. It writes only if the two
-    /// differ, and calls `change` again if somebody else was faster.
+    /// differ or the copy is lost, and calls `change` again if somebody else was faster.
     pub async fn update_settings(
         &self,
         change: impl Fn(Option<SettingsRecord>) -> SettingsRecord,
     ) -> Result<SettingsRecord> {
         let (mut free, mut found) = self.newest_settings().await?;
+        let mut lacks_copy = match free.checked_sub(2) {
+            Some(copy) => self.objects.find_whole(&path(copy)).await?.as_ref() != Some(&found),
+            None => true,
+        };
         loop {
             let wanted = change(found.clone());
-            if found.as_ref() == Some(&wanted) {
+            if found.as_ref() == Some(&wanted) && !lacks_copy {
                 return Ok(wanted);
             }
-            let (path, bytes) = (path(free), document::encode(&wanted));
-            let stored = self.objects.create(&path, bytes.clone()).await?;
+            let bytes = document::encode(&wanted);
+            let stored = self.objects.create(&path(free), bytes.clone()).await?;
             if stored == bytes {
-                if let Some(superseded) = free.checked_sub(1).map(self::path) {
-                    self.objects
-                        .put(&superseded, document::encode(&None::<SettingsRecord>))
-                        .await?;
+                self.objects.put(&path(free - 1), bytes).await?;
+                if let Some(earlier) = free.checked_sub(2).map(path) {
+                    self.objects.put(&earlier, document::encode(&None::<SettingsRecord>)).await?;
                 }
                 return Ok(wanted);
             }
-            (free, found) = (free + 1, self.objects.decode(&path, &stored).ok());
+            found = self.objects.decode(&path(free), &stored).ok();
+            (free, lacks_copy) = (free + 1, false);
         }
     }
 
-    /// The first free revision, and the one before it.
+    /// The first free revision, and the one before it. Revision 0 is for the first one's copy.
     async fn newest_settings(&self) -> Result<(u64, Option<SettingsRecord>)> {
         let listed = self.objects.list(CONFIGURATIONS).await?;
         let revisions = listed.iter().filter_map(|object| {
             let revision = object.stem().parse::<u32>().ok()?.into();
             (object.path == path(revision)).then_some(revision)
         });
-        let Some(mut newest) = revisions.max() else { return Ok((0, None)) };
+        let Some(mut newest) = revisions.max() else { return Ok((1, None)) };
         let mut found = self.objects.find_whole::<Option<SettingsRecord>>(&path(newest)).await?;
         // It may have been superseded since the listing.
         while found == Some(None)

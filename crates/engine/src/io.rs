@@ -86,6 +86,8 @@ pub enum Input {
     Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
     WantCheckpoint(Epoch),
+    /// The node is about to stop, and every lane is to hold this back. Repeat it within a second.
+    Leave(ledgerline_protocol::Hold),
     /// The next configuration is approved for good, so this one must end at the next checkpoint.
     /// Repeat it.
     EndConfiguration,
@@ -192,6 +194,14 @@ pub enum Stop {
          changed logic as a new version; see \"Deploying a build\" in docs/how-to/deploy-application.md"
     )]
     Disagrees(String),
+    /// It has done so at an earlier start, here or on another node.
+    #[error(
+        "this build disagrees with the ledger, as an earlier start has shown: {0}. Start the build that \
+         answered last, and release changed logic as a new version. To ship it as a hotfix, see \
+         \"Deploying a build\" in docs/how-to/deploy-application.md. If that build is gone, stop every \
+         node and run `results accept-changes`"
+    )]
+    Refused(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),

@@ -47,7 +47,7 @@ pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{
-    Bundle, DueTimers, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
+    Bundle, DueTimers, Hold, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
 };
 pub use metadata::Metadata;
 pub use outputs::{OutputId, OutputTopic};

@@ -38,6 +38,8 @@ pub(crate) struct Calendar {
     judged_at: Option<Instant>,
     held_back_ms: u64,
     is_awaited: bool,
+    /// Whether the time rests on one of two clocks that disagree, and no third has ever decided.
+    is_guessed: bool,
 }
 
 /// Milliseconds since 1970, and when that was.
@@ -82,6 +84,8 @@ impl Calendar {
         let counted_ms = self.count_on(now).map_or(0, |time| time.0);
         let later_ms = *times.iter().max()?;
         let is_seconded = times.len() == 2 && later_ms.abs_diff(counted_ms) <= TOLERATED_MS;
+        let are_at_odds = matches!(times[..], [one, other] if one.abs_diff(other) > TOLERATED_MS);
+        self.is_guessed = are_at_odds && (self.is_guessed || self.given.is_none());
         let [shown_ms, mut time_ms] =
             [shown, times].map(|mut all| *all.select_nth_unstable(middle).1);
         self.held_back_ms = Some(shown_ms - time_ms).filter(|&ms| ms > TOLERATED_MS).unwrap_or(0);
@@ -112,7 +116,13 @@ impl Calendar {
                 self.held_back_ms / 1000
             ),
         }));
-        if self.is_awaited {
+        if self.is_awaited && self.is_guessed {
+            status.problems.push(
+                "it orders no events, as it hears only two log servers, and their clocks disagree; \
+                 correct the wrong clock, or start the third log server"
+                    .into(),
+            );
+        } else if self.is_awaited {
             status.problems.push(
                 "it orders no events, as their time needs the clocks of two log servers, or three of \
                  five; check the log servers, and the network to them"
@@ -175,6 +185,8 @@ impl Timekeeper {
         if time.is_none() && self.duty == Duty::Dates {
             time = calendar.count_on(now);
         }
+        // A timer that is set by a slow clock fires early.
+        time.take_if(|_| calendar.is_guessed && self.duty >= Duty::Timers);
         calendar.is_awaited = time.is_none();
         (self.told.replace(time) != Some(time)).then_some(Input::Calendar(time))
     }
@@ -276,6 +288,19 @@ mod tests {
             let told = timekeeper.poll(&Heard(heard), Duration::ZERO);
             assert!(matches!(told, Some(Input::Calendar(None))));
         }
+    }
+
+    #[test]
+    fn two_clocks_that_disagree_at_a_start_set_no_timer_until_a_third_decides() {
+        let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Timers);
+        let mut poll = |clocks: &[u64], second| match timekeeper
+            .poll(&Heard(clocks.into()), Duration::from_secs(second))
+        {
+            Some(Input::Calendar(time)) => time.map(|time| time.0),
+            _ => panic!("the replica was told nothing"),
+        };
+        assert_eq!(poll(&[NOON - DAY, NOON], 0), None);
+        assert_eq!(poll(&[NOON - DAY, NOON, NOON], 1), Some(NOON));
     }
 
     #[test]

@@ -15,6 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::settings::RegistryCheck;
+
 /// A node has this many look-ups under way, and each keeps its turn for a while after its answer or
 /// its failure. So strangers' ids cost a registry at most 800 look-ups a second from a node.
 const AT_ONCE: usize = 8;
@@ -37,6 +39,7 @@ struct Shared {
     config: Option<SchemaRegistryConfig>,
     /// Whether some node's file names another registry, which may have the schemas that this one lacks.
     is_disputed: bool,
+    check: Option<RegistryCheck>,
     /// It is made anew after a failure, which takes up renewed certificates.
     client: Mutex<Option<Arc<Registry>>>,
     turns: Semaphore,
@@ -49,12 +52,13 @@ struct Shared {
 impl SchemaFinder {
     pub fn new(
         (config, is_disputed): (Option<SchemaRegistryConfig>, bool),
+        check: Option<RegistryCheck>,
         inputs: Inputs,
         troubles: &SchemaTroubles,
     ) -> SchemaFinder {
         let ((client, failures, ended), turns) = (Default::default(), Semaphore::new(AT_ONCE));
         let shared =
-            Arc::new(Shared { config, is_disputed, client, turns, failures, inputs, ended });
+            Arc::new(Shared { config, is_disputed, check, client, turns, failures, inputs, ended });
         *troubles.0.lock() = Arc::downgrade(&shared);
         SchemaFinder(shared)
     }
@@ -132,6 +136,9 @@ impl Shared {
              apply` with the right file",
             config.url
         );
+        if let Some(check) = self.check.as_ref().filter(|_| matches!(found, Found::Settled(_))) {
+            check.confirm().await?;
+        }
         Ok(found)
     }
 }
@@ -154,15 +161,19 @@ impl SchemaTroubles {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_checkpoints::CheckpointStore;
+    use ledgerline_config::SettingsRecord;
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
     use super::*;
 
-    async fn deny_every_id(listener: tokio::net::TcpListener) {
+    const DENY: &[u8] = b"HTTP/1.1 404 -\r\nconnection: close\r\n\r\n{\"error_code\":40403}";
+    const GIVE: &[u8] = b"HTTP/1.1 200 -\r\nconnection: close\r\n\r\n{\"schema\":\"\\\"int\\\"\"}";
+
+    async fn answer_every_id(listener: tokio::net::TcpListener, answer: &[u8]) {
         while let Ok((mut socket, _)) = listener.accept().await {
             let mut lines = BufReader::new(&mut socket).lines();
             while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-            let answer = b"HTTP/1.1 404 -\r\nconnection: close\r\n\r\n{\"error_code\":40403}";
             socket.write_all(answer).await.unwrap();
         }
     }
@@ -171,22 +182,47 @@ mod tests {
     async fn no_id_counts_as_missing_while_the_nodes_files_name_different_registries() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(deny_every_id(listener));
+        tokio::spawn(answer_every_id(listener, DENY));
         let config = SchemaRegistryConfig { url, ..SchemaRegistryConfig::default() };
         let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((Some(config), true), inputs, &troubles);
+        let finder = SchemaFinder::new((Some(config), true), None, inputs, &troubles);
         assert!(!finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
         assert!(troubles.alert("node").unwrap().message.contains("different registries"));
+    }
+
+    #[tokio::test]
+    async fn no_schema_is_taken_from_a_registry_that_the_ledger_has_just_left() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(answer_every_id(listener, GIVE));
+        let folder = tempfile::tempdir().unwrap();
+        let at = serde_json::json!({"url": format!("file://{}", folder.path().display())});
+        let store = CheckpointStore::open(&serde_json::from_value(at).unwrap()).unwrap();
+        let [first, second] = [&url, "http://second"].map(|url| {
+            let settings = serde_json::json!({
+                "retention_seconds": 1, "idempotency_window_s": 1, "schema_registry": url,
+                "allow_event_loss_on_power_cut": false, "allow_event_loss_by_skipped_markers": false,
+            });
+            SettingsRecord::provisional(serde_json::from_value(settings).unwrap())
+        });
+        store.update_settings(|_| first.clone()).await.unwrap();
+        let check = RegistryCheck::of(&first, &second.current, &store);
+        let config = SchemaRegistryConfig { url, ..SchemaRegistryConfig::default() };
+        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
+        let finder = SchemaFinder::new((Some(config), false), check, inputs, &troubles);
+        assert!(finder.0.take_turn(LaneId(0), 1, &mut None).await);
+        store.update_settings(|_| second.clone()).await.unwrap();
+        assert!(!finder.0.take_turn(LaneId(0), 2, &mut None).await);
     }
 
     #[tokio::test]
     async fn an_id_counts_as_missing_only_once_the_registry_has_denied_it_for_long() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(deny_every_id(listener));
+        tokio::spawn(answer_every_id(listener, DENY));
         let config = serde_json::from_value(serde_json::json!({"url": url})).unwrap();
         let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((Some(config), false), inputs, &troubles);
+        let finder = SchemaFinder::new((Some(config), false), None, inputs, &troubles);
         let mut denied_since = None;
         assert!(!finder.0.take_turn(LaneId(0), 7, &mut denied_since).await);
         assert!(troubles.alert("node").unwrap().message.contains("has no schema 7"));

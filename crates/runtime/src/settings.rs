@@ -31,10 +31,7 @@ impl SettingsWatch<'_> {
     /// Shows the ledger this node's file, and returns the record that its next replica goes by.
     pub async fn join(&self) -> anyhow::Result<SettingsRecord> {
         let before = patiently(|| self.store.settings()).await?;
-        let record = match before.clone().filter(|found| *found == self.noted(before.clone())) {
-            Some(unchanged) => unchanged,
-            None => patiently(|| self.look()).await?,
-        };
+        let record = patiently(|| self.look()).await?;
         self.report(&record);
         let Some(before) = before.map(|record| record.current) else { return Ok(record) };
         for change in before.changes_to(&record.current) {
@@ -108,6 +105,35 @@ impl SettingsWatch<'_> {
         if let Some(alert) = alert.filter(|alert| earlier.as_ref() != Some(alert)) {
             tracing::warn!("{}", alert.message);
         }
+    }
+}
+
+/// Asks the checkpoint store whether the registry that a replica started with is still the ledger's.
+pub(crate) struct RegistryCheck {
+    store: CheckpointStore,
+    started_by: LedgerSettings,
+}
+
+impl RegistryCheck {
+    /// `None` if the node's `file` names that registry, as other nodes' restarts cannot change it then.
+    pub fn of(
+        record: &SettingsRecord,
+        file: &LedgerSettings,
+        store: &CheckpointStore,
+    ) -> Option<Self> {
+        let started_by = record.for_replicas();
+        (started_by.schema_registry != file.schema_registry)
+            .then(|| RegistryCheck { store: store.clone(), started_by })
+    }
+
+    /// Fails unless it still is. A replica is replaced only some seconds after a change.
+    pub async fn confirm(&self) -> anyhow::Result<()> {
+        let current = self.store.settings().await?.map(|record| record.for_replicas());
+        anyhow::ensure!(
+            current.is_some_and(|now| now.schema_registry == self.started_by.schema_registry),
+            "the ledger's [schema_registry] has just changed"
+        );
+        Ok(())
     }
 }
 

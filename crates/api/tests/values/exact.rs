@@ -16,6 +16,7 @@ type Coins = Decimal<18>;
 enum Request {
     Cents { amount: Money },
     Coins { amount: Coins },
+    Double { amount: f64, beside: Option<Coins> },
     Times { left: Coins, right: Coins },
 }
 
@@ -28,6 +29,9 @@ impl Event for Request {
         let value = match *self {
             Request::Cents { amount } => amount.to_string(),
             Request::Coins { amount } => amount.to_string(),
+            Request::Double { amount, beside } => {
+                format!("{amount:e} {}", beside.unwrap_or_default())
+            }
             Request::Times { left, right } => left.times(right).to_string(),
         };
         Ok(One { value })
@@ -60,10 +64,27 @@ fn amount(verb: &str, number: &str) -> String {
 }
 
 #[test]
+fn every_double_arrives_as_it_was_sent() {
+    let doubles = (1..2000_u64).map(|n| f64::from_bits(n.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    for double in doubles.filter(|double| double.is_finite()) {
+        for text in [format!("{double:e}"), format!("{double}")] {
+            let said = result(Rules::Second, &amount("double", &text));
+            assert!(said.contains(&format!("\"{double:e} ")), "{text} gave {said}");
+        }
+    }
+}
+
+#[test]
 fn new_events_are_exact_and_older_ones_keep_their_answers() {
     let product = r#"{"verb":"times","left":"20","right":"10"}"#;
     for (event, first, second) in [
         (amount("cents", "19.990000000000000001"), r#""19.99""#, "malformed"),
+        (amount("double", "250.28971962616822"), "\"2.5028971962616825", "\"2.5028971962616822"),
+        (
+            amount("double", r#"1,"beside":250.28971962616822"#),
+            "15 digits",
+            "\"1e0 250.289719626168220",
+        ),
         (amount("cents", "1e-400"), r#""0.00""#, "malformed"),
         (amount("cents", "1.50E+2"), r#""150.00""#, r#""150.00""#),
         (amount("cents", "100000000000000000001"), "15 digits", r#""100000000000000000001.00""#),

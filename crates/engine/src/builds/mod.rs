@@ -219,6 +219,15 @@ impl Builds {
         }
     }
 
+    /// Whether the name is surely another build's, as its own lanes or a live peer of that build show.
+    pub fn would_succeed_another(&self, evidence: &Evidence, now: Duration) -> bool {
+        let named = (self.candidacy.claim, Standing::Named);
+        let is_named = |peer: &Peer| (peer.candidacy.claim, peer.candidacy.standing) == named;
+        !self.holds_claim()
+            && (self.bid.is_some() && evidence.claims.is_some()
+                || self.roster.live(now).any(is_named))
+    }
+
     /// Whether its answers have long waited for some shard, perhaps this one, to match later receipts.
     pub fn has_long_awaited_name(&self, evidence: &Evidence) -> bool {
         matches!(self.candidacy.standing, Standing::Trying | Standing::Cleared)

@@ -26,6 +26,7 @@ impl Replica {
             named_build: (!claim.is_first()).then(|| claim.build.to_string()),
             standing,
             awaits_rollout: context.builds.awaits_rollout(context.now),
+            leaving: self.leavers.nodes().collect(),
             caught_up: self.is_caught_up(),
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),

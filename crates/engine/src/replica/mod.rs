@@ -1,9 +1,11 @@
 //! One replica of one shard, which opens epochs, steps them on, and closes them in order.
 //!
 //! `route` hands each input to the part that it concerns, `posting` carries posted requests,
-//! `producing` carries produced batches, `naming` acts on the standing of its build, and `describe` makes the report.
+//! `producing` carries produced batches, `naming` acts on the standing of its build, `leaving` knows
+//! which nodes are stopping, and `describe` makes the report.
 
 mod describe;
+mod leaving;
 mod naming;
 mod posting;
 mod producing;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Candidacy, Checkpoint, Epoch, LaneId, Message, Progress};
 
+use self::leaving::Leavers;
 use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
@@ -54,6 +57,7 @@ pub struct Replica {
     cadence: Cadence,
     /// A client, or a node that is out of room, wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
+    leavers: Leavers,
     /// Whether the next checkpoint is to be the configuration's last.
     ends_configuration: bool,
     /// Whether the publisher is full.
@@ -114,6 +118,7 @@ impl Replica {
             cadence: Cadence::default(),
             saving: Saving::new(done, now),
             checkpoint_wanted: done,
+            leavers: Leavers::default(),
             ends_configuration: false,
             backlog: false,
             log_is_full: false,
@@ -340,6 +345,7 @@ impl Replica {
             self.tell_progress_at = now + self.shard.context.settings().progress_interval;
             let progress = self.refresh_progress();
             self.shard.exchange.tell_progress(progress, &mut self.shard.context);
+            self.leavers.forget_silent(now);
             // With stale peers forgotten, a lane that was held may go on.
             let pace = self.pace();
             self.advance_lanes(&pace);
@@ -376,6 +382,7 @@ impl Replica {
                 || unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_configuration: self.ends_configuration,
+            hold: self.leavers.hold(),
         }
     }
 

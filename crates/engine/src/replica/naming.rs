@@ -53,6 +53,12 @@ impl Replica {
         };
         let was_shadowing = context.builds.is_shadowing();
         context.builds.review(&evidence, context.now);
+        if let Some(reason) = &context.setup.issuer.refusal
+            && context.builds.would_succeed_another(&evidence, context.now)
+        {
+            let stop = Stop::Refused(reason.clone());
+            return self.stop(stop);
+        }
         // Some shard may have to match a receipt of an epoch that only a wider window has reached.
         if context.builds.has_long_awaited_name(&evidence) {
             context.window_widened_to = context.begun;

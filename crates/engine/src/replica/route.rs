@@ -45,6 +45,7 @@ impl Replica {
             }
             Input::Peer(..) => {}
             Input::Connected(peer) => {
+                self.leavers.forget(peer);
                 self.shard.exchange.ask_again(peer, context);
                 let progress = self.progress();
                 self.shard.context.tell([peer], Message::Progress(progress));
@@ -95,6 +96,10 @@ impl Replica {
                 self.queue_group_call(call);
             }
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
+            Input::Leave(hold) => {
+                self.leavers.note(context.setup.node, hold, context.now);
+                context.tell_everyone(Message::Leaving(hold));
+            }
             Input::EndConfiguration => {
                 let sequencer = context.layout().sequencer_of(LaneId(0));
                 context.tell(context.layout().nodes_of(sequencer), Message::EndConfiguration);
@@ -191,6 +196,7 @@ impl Replica {
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
+            Message::Leaving(hold) => self.leavers.note(from, hold, context.now),
             Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
             Message::Bulletin(_) => {}

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{Epoch, LaneId, LaneState, Message};
+use ledgerline_protocol::{Epoch, Hold, LaneId, LaneState, Message};
 
 use crate::context::Context;
 use crate::posted::request_keys::KeyTable;
@@ -66,6 +66,8 @@ pub(crate) struct Pace {
     pub checkpoint_wanted: Epoch,
     /// A checkpoint is wanted at once, as the last of this configuration.
     pub ends_configuration: bool,
+    /// What a stopping node wants held back.
+    pub hold: Hold,
 }
 
 pub(crate) struct Sequencer {
@@ -224,12 +226,14 @@ impl Sequencer {
             || !(context.awaits_calendar || context.setup.application.has_timers())
             || planted!("events-run-at-a-stale-time");
         let takes_events = knows_time
+            && pace.hold < Hold::Events
             && !pace.log_is_full
             && (!pace.is_full || self.last_turn != context.complete);
         let takes_sources = takes_events && !pace.has_backlog;
         // Firings leave most of the room for unpublished results to clients.
         let takes_firings = takes_sources
             && context.setup.application.has_timers()
+            && pace.hold < Hold::Timers
             && self.intakes.posts.unpublished(context) <= context.settings().most_unpublished / 8;
         Turn {
             head,

@@ -184,11 +184,14 @@ impl Lane {
         }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
         self.sequencer.intakes.produced.judge(&mut batch, state, context);
+        // The pieces move the lane's own count of posted results on.
+        let mut posted = std::collections::BTreeMap::new();
         let first_results = batch.runs.iter().map(|run| {
-            if run.partition.is_posted() {
-                return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
-            }
-            let results = &mut state.source_mut(run.partition).results;
+            let stream = run.partition.stream;
+            let results = match run.partition.is_posted() {
+                true => posted.entry(stream).or_insert(state.posted.get(&stream).map_or(0, |&n| n)),
+                false => &mut state.source_mut(run.partition).results,
+            };
             std::mem::replace(results, *results + u64::from(run.count))
         });
         let first_results = first_results.collect();

@@ -9,6 +9,7 @@ mod replay;
 mod rollouts;
 mod salvage;
 mod samples;
+mod timers;
 mod upgrades;
 
 use std::process::ExitCode;
@@ -74,7 +75,12 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
 
 /// The application that this executable holds, which its file's name decides.
 fn application() -> Application {
-    let others = [upgrades::application, samples::application, activations::application];
+    let others = [
+        upgrades::application,
+        samples::application,
+        activations::application,
+        timers::application,
+    ];
     others.into_iter().find_map(|application| application()).unwrap_or_else(|| {
         let first = version(1, MARKS).build().unwrap();
         match builds::marks_of_second_version() {
@@ -112,7 +118,12 @@ fn main() -> ExitCode {
     rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order();
     rollouts::status_says_that_results_wait_while_no_build_runs_in_every_shard();
     rollouts::a_layout_in_which_no_build_has_every_shard_is_refused();
+    rollouts::a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for();
+    rollouts::a_hotfix_is_rolled_back_under_load();
+    timers::a_hotfix_and_its_rollback_take_over_while_timers_fire();
     println!("test no deploy changes an answer ... ok");
+    timers::overdue_timers_of_two_streams_fire_earliest_first();
+    println!("test timers fire in order ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();

@@ -14,20 +14,21 @@ use crate::builds::{MOVING_BUILD, build};
 use crate::replay::{ADD, CHANGED, HOTFIX, checkpoint_only_on_request, value_in, wait_until};
 
 const DISAGREES: &str = "this build disagrees with the ledger";
+pub(crate) const STOP_PATIENCE: Duration = Duration::from_secs(15);
 
 /// A cluster whose nodes can each be started from a copy of this executable.
-struct Cluster {
-    ledger: TestLedger,
+pub(crate) struct Cluster {
+    pub(crate) ledger: TestLedger,
 }
 
 /// A node that runs such a copy.
-struct Deployed {
+pub(crate) struct Deployed {
     process: Child,
     log: PathBuf,
 }
 
 impl Deployed {
-    fn has_exited(&mut self) -> bool {
+    pub(crate) fn has_exited(&mut self) -> bool {
         self.process.try_wait().unwrap().is_some()
     }
 
@@ -45,8 +46,11 @@ impl Drop for Deployed {
 impl Cluster {
     fn start(shards: u16, replicas: u16) -> Cluster {
         let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
-        let cluster =
-            Cluster { ledger: TestLedger::create(binary, shards, replicas, no_tables.path()) };
+        Cluster::of(TestLedger::create(binary, shards, replicas, no_tables.path()))
+    }
+
+    pub(crate) fn of(ledger: TestLedger) -> Cluster {
+        let cluster = Cluster { ledger };
         checkpoint_only_on_request(&cluster.path("ledgerline.toml"));
         cluster.ledger.start();
         cluster
@@ -56,9 +60,9 @@ impl Cluster {
         self.ledger.kafka.dir().join(name)
     }
 
-    fn deploy(&self, node: usize, name: &str) -> Deployed {
+    pub(crate) fn deploy(&self, node: usize, name: &str) -> Deployed {
         let TestLedger { nodes, kafka, .. } = &self.ledger;
-        shut_down(&nodes[node..=node], Duration::from_secs(15));
+        shut_down(&nodes[node..=node], STOP_PATIENCE);
         let binary = Some(self.path(name)).filter(|it| it.exists());
         let mut command = Command::new(binary.unwrap_or_else(|| build(kafka.dir(), name)));
         let log = self.path(&format!("{name}-{node}.log"));
@@ -69,10 +73,15 @@ impl Cluster {
     }
 
     fn wait_until_all_are_ready(&self) {
+        self.wait_until_ready_or_exited(&mut []);
+    }
+
+    pub(crate) fn wait_until_ready_or_exited(&self, deployed: &mut [Deployed]) {
         let is_ok = |answer: std::io::Result<(u16, String)>| answer.is_ok_and(|it| it.0 == 200);
         let nodes = || self.ledger.nodes.iter();
         wait_until("every node is ready", || {
             nodes().all(|it| is_ok(it.request("GET", "/readyz", "")))
+                || deployed.iter_mut().any(Deployed::has_exited)
         });
     }
 
@@ -87,6 +96,17 @@ impl Cluster {
             value.is_some()
         });
         value.unwrap()
+    }
+
+    /// Adds until `deployed` disagrees, and returns the last request's number.
+    fn add_until_refused(&self, mut deployed: Deployed, mut number: u64) -> u64 {
+        wait_until("the build exits", || {
+            number += 1;
+            self.add(number);
+            deployed.has_exited()
+        });
+        assert!(deployed.says(DISAGREES));
+        number
     }
 }
 
@@ -143,6 +163,50 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
         cluster.ledger.start();
         assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2], "{name}");
     }
+}
+
+pub fn a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for() {
+    let cluster = Cluster::start(1, 2);
+    let number = cluster.add_until_refused(cluster.deploy(1, HOTFIX), 0) + 1;
+    let mut forced = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
+    cluster.wait_until_ready_or_exited(&mut forced);
+    assert!(forced.iter().any(|node| node.says(DISAGREES)));
+    drop(forced);
+    cluster.ledger.start();
+    assert_eq!(cluster.add(number), number);
+
+    cluster.ledger.nodes[0].post("/v1/checkpoints", "");
+    let _hotfix = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
+    assert_eq!([number, number + 1].map(|number| cluster.add(number)), [number, number + 2]);
+}
+
+/// The earlier build exits on the first replica of each shard, and takes over on the second.
+pub fn a_hotfix_is_rolled_back_under_load() {
+    const EARLIER: &str = "agreeing-build";
+    let (cluster, is_over, mut all) = (Cluster::start(2, 2), AtomicBool::new(false), Vec::new());
+    for (name, number) in [(EARLIER, 1), (HOTFIX, 2)] {
+        all.extend([0, 2, 1, 3].map(|node| cluster.deploy(node, name)));
+        cluster.add(number);
+        cluster.wait_until_all_are_ready();
+        cluster.ledger.nodes[0].post("/v1/checkpoints", "");
+    }
+    let refuse = |number, node| cluster.add_until_refused(cluster.deploy(node, EARLIER), number);
+    let number = [0, 2].into_iter().fold(2, refuse);
+    let event = json!({"edit": cluster.path("edit")}).to_string();
+    let mut earlier = std::thread::scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let _ = cluster.ledger.nodes[3].request("POST", ADD, &event);
+            }
+        });
+        let earlier = [1, 3, 0, 2].map(|node| cluster.deploy(node, EARLIER));
+        is_over.store(true, Relaxed);
+        earlier
+    });
+    cluster.wait_until_ready_or_exited(&mut earlier);
+    assert!(!earlier.iter_mut().any(Deployed::has_exited));
+    assert_eq!(cluster.add(number), number + 1);
+    assert!(cluster.add(number + 1) > number);
 }
 
 pub fn status_says_that_results_wait_while_no_build_runs_in_every_shard() {

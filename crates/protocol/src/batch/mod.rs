@@ -10,6 +10,8 @@
 mod run;
 mod sections;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime, Rules};
 use xxhash_rust::xxh3::xxh3_64;
@@ -174,14 +176,18 @@ impl Batch {
         Ok(Some(batch))
     }
 
+    /// Firings of several streams take turns, so a stream can have many runs for one piece.
     fn pieces_match_runs(&self) -> bool {
-        let runs = self.runs.iter().filter(|run| run.partition.is_posted());
-        let by_stream = self.posted.pieces.chunk_by(|a, b| a.stream == b.stream).map(|pieces| {
-            let count: u64 = pieces.iter().map(|piece| u64::from(piece.count)).sum();
-            (Partition::posted(pieces[0].stream, self.header.lane), count)
-        });
-        self.posted.pieces.is_sorted_by_key(|piece| piece.stream)
-            && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
+        let mut surplus = BTreeMap::<Partition, i64>::new();
+        for run in self.runs.iter().filter(|run| run.partition.is_posted()) {
+            *surplus.entry(run.partition).or_default() += i64::from(run.count);
+        }
+        for pieces in self.posted.pieces.chunk_by(|a, b| a.stream == b.stream) {
+            let count: i64 = pieces.iter().map(|piece| i64::from(piece.count)).sum();
+            let partition = Partition::posted(pieces[0].stream, self.header.lane);
+            *surplus.entry(partition).or_default() -= count;
+        }
+        surplus.values().all(|&count| count == 0)
     }
 
     /// Whether it is next in this lane, after the batch of this epoch and digest. It is not if it was

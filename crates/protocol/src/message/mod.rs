@@ -325,4 +325,17 @@ pub enum Message {
     Group(GroupCall),
     /// To a sequencer: do not order the produced batches with these ticket numbers of the sender.
     ProduceWithdrawal(LaneId, Vec<u64>),
+    /// The sender is about to stop, and wants every lane to hold this back.
+    Leaving(Hold),
+}
+
+/// What lanes leave out of their batches while a stopping node waits for its checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hold {
+    /// Nothing, as the ledger may go on without that node.
+    Nothing,
+    /// The firings of timers.
+    Timers,
+    /// All events.
+    Events,
 }

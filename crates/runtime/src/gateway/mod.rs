@@ -5,6 +5,7 @@
 
 mod allowance;
 mod clocks;
+mod leaving;
 mod listening;
 mod outputs;
 mod posting;
@@ -377,24 +378,6 @@ impl Gateway {
         Err(Failure::Unavailable(format!(
             "no checkpoint was completed within {CHECKPOINT_PATIENCE:?}; check the checkpoint store"
         )))
-    }
-
-    /// Waits for a checkpoint of the epochs that are done here, so that the next start need not run
-    /// them again, perhaps with another build. A node that lags or is stalled does not wait.
-    pub(crate) async fn checkpoint_what_is_done(&self) {
-        let Status { phase: Phase::Serving, engine: Some(report), problems, .. } =
-            self.status().await
-        else {
-            return;
-        };
-        let mut newest = self.newest_complete.subscribe();
-        while problems.is_empty() && *newest.borrow_and_update() < report.done {
-            let want = |running: &Running| running.inputs.send(Input::WantCheckpoint(report.done));
-            if self.with_replica(want).await.is_err() {
-                return;
-            }
-            let _ = timeout(WANT_CHECKPOINT_INTERVAL, newest.changed()).await;
-        }
     }
 
     /// Returns once the ledger waits because no build runs in every shard.

@@ -12,6 +12,7 @@
 pub(crate) mod array_keys;
 mod expiring;
 mod placements;
+mod refusals;
 mod start;
 mod upgrade;
 mod warm_up;
@@ -150,7 +151,7 @@ impl Node {
             let finish = async {
                 let _ = timeout(SHUTDOWN_STEP, drain()).await;
                 if !self.only_replays {
-                    let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
+                    let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_before_leaving()).await;
                 }
             };
             tokio::select! {
@@ -433,6 +434,7 @@ impl Node {
                     let halt = checkpoint::halt(&ledger.checkpoint_store, &reason, trusted);
                     tokio::join!(halt, sleep(LAST_MESSAGE_WITHIN));
                 }
+                self.note_refusal(&stop, identity, &ledger.checkpoint_store).await;
                 return Err(stop.into());
             }
         }

@@ -30,6 +30,7 @@ use crate::log::order::HaltedLog;
 use crate::log::{Log, cluster};
 use crate::poison::{Sentry, Tenure};
 use crate::schemas::SchemaFinder;
+use crate::settings::RegistryCheck;
 use crate::spill::Spiller;
 use crate::{checkpoint, topics};
 
@@ -103,7 +104,9 @@ impl Node {
         if !self.only_replays {
             patiently(|| self.gateway.backups.look_for_lease(checkpoint_store)).await?;
         }
-        let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
+        let mut issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
+        let own = (issuer.build, role.identity);
+        issuer.refusal = self.earlier_refusal(own, &checkpoint, checkpoint_store).await?;
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
         let (place, histories) = ((checkpoint.epoch, node.shard), issuer.histories.clone());
         let sequences = topics::restore(logs, checkpoint_store, place, histories, topics_bytes);
@@ -134,8 +137,9 @@ impl Node {
         let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
         let duty = Duty::of(first_lane, application.has_timers());
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
+        let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
-            schemas: SchemaFinder::new(registry, inputs.clone(), &self.gateway.schemas),
+            schemas: SchemaFinder::new(registry, check, inputs.clone(), &self.gateway.schemas),
             timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
             gateway: self.gateway.clone(),
             log: log.clone(),
@@ -335,6 +339,7 @@ async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Resu
     Ok(Issuer {
         build,
         has_regrouped,
+        refusal: None,
         waivers: changes + losses,
         histories: patiently(|| checkpoint_store.histories()).await?,
         published_ends: patiently(|| checkpoint_store.published_ends()).await?,

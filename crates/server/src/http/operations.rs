@@ -87,7 +87,7 @@ pub(super) struct CompleteCheckpoint {
 )]
 pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteCheckpoint>, Error> {
     let _room = api.admission.enter()?;
-    Ok(Json(CompleteCheckpoint { epoch: api.gateway.checkpoint().await?.0 }))
+    Ok(Json(CompleteCheckpoint { epoch: api.gateway.checkpoint_on_request().await?.0 }))
 }
 
 /// Write new bases of this shard's tables

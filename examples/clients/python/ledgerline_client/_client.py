@@ -7,6 +7,8 @@ import time
 import uuid
 from collections import deque
 from concurrent.futures import Future
+from decimal import Decimal
+from enum import Enum
 from typing import Iterable, Iterator, NamedTuple, Optional, Union
 from urllib.parse import quote, urlencode
 
@@ -26,6 +28,10 @@ class Pending(NamedTuple):
 
 
 def _key_text(column: object) -> str:
+    if isinstance(column, Enum):
+        return _key_text(column.value)
+    if isinstance(column, Decimal):
+        return format(column, "f")
     if isinstance(column, bytes):
         return "\\x" + column.hex()
     return json.dumps(column) if isinstance(column, bool) else str(column)

@@ -79,9 +79,20 @@ fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
     site.serve("ledger", "--from tables").stop();
     write_file(&site, "ledger", LONG);
     site.succeeds("settings apply --config ledger/ledgerline.toml");
-    let newest = files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
-    std::fs::remove_file(newest).unwrap();
     let show = || site.succeeds("settings show --config ledger/ledgerline.toml");
+    let lose_newest = || {
+        let newest = files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
+        std::fs::remove_file(newest).unwrap();
+    };
+    write_file(&site, "ledger", SHORT);
+    for _ in 0..3 {
+        lose_newest();
+        site.serve("ledger", "").stop();
+        assert_holds(&show(), "retention_seconds: 31536000 (the file has 1)");
+    }
+    write_file(&site, "ledger", LONG);
+    lose_newest();
+    lose_newest();
     assert_holds(&show(), "deletes no old records");
     let _running = site.serve("ledger", "");
     assert_holds(&show(), "retention_seconds: 31536000\n");

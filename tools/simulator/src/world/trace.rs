@@ -107,6 +107,7 @@ fn describe_input(input: &Input) -> String {
         Input::Withdraw(number) => format!("Withdraw {number}"),
         Input::Seal(seal) => format!("{seal:?}"),
         Input::Propose(proposal) => format!("{proposal:?}"),
+        Input::Leave(hold) => format!("Leave {hold:?}"),
         Input::EndConfiguration => "EndConfiguration".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),

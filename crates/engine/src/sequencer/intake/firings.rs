@@ -1,7 +1,8 @@
 //! The intake for the timers that owners [offer](crate::timers) as due.
 //!
 //! A batch's firings of one stream are a piece of its posted events, which no client waits for. So
-//! their results are numbered, saved and published as those are.
+//! their results are numbered, saved and published as those are. They run after the clients' events,
+//! in a new run at each change of stream, which keeps the earliest first.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,6 +20,9 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use super::{Draft, Intake, Ordered, Room, Turn};
 use crate::context::Context;
 use crate::sequencer::head::Head;
+
+/// Each run has its own results, so many tiny ones would take more memory than is counted.
+const MOST_RUNS: usize = 1024;
 
 pub(crate) struct Firings {
     /// The newest offer of each shard.
@@ -89,27 +93,25 @@ impl Intake for Firings {
         if !self.is_due(turn, context) {
             return;
         }
-        let (mut streams, mut count) = (BTreeMap::<_, ChunkBuilder>::new(), 0);
+        let (mut runs, mut count) = (Vec::<(StreamId, ChunkBuilder)>::new(), 0);
         let mut offers = Vec::from_iter(&mut self.offers);
         offers.sort_by_key(|(shard, _)| **shard <= self.last_cut);
         for (shard, offer) in offers {
             let Room { events, bytes } = &mut draft.room;
             while (count == 0 || *events > 0 && *bytes > 0 && count < Request::MAX_LINES)
+                && runs.len() < MOST_RUNS
                 && let Some(Waiting { hash, stream, firing }) = offer.waiting.pop_front()
             {
-                streams.entry(stream).or_default().push_record(
-                    0,
-                    EventPayload::Firing(&firing),
-                    None,
-                );
+                let last = runs.pop_if(|(last, _)| *last == stream);
+                let mut records = last.map(|(_, records)| records).unwrap_or_default();
+                records.push_record(0, EventPayload::Firing(&firing), None);
+                runs.push((stream, records));
                 (*events, *bytes) = (events.saturating_sub(1), bytes.saturating_sub(firing.len()));
                 (self.last_cut, count) = (*shard, count + 1);
                 self.under_way.insert(hash);
             }
         }
-        for (stream, records) in streams {
-            add_piece(draft, stream, records, turn.head, context);
-        }
+        add_runs(draft, runs, turn.head, context);
     }
 
     fn handle_ordered(&mut self, ordered: Ordered, head: &mut Head, context: &mut Context) {
@@ -171,35 +173,26 @@ impl Intake for Firings {
     }
 }
 
-/// Adds firings after the stream's posted events. Pieces and their runs are both sorted by stream.
-fn add_piece(
+/// Adds the runs after the posted events, with one piece for each stream.
+fn add_runs(
     draft: &mut Draft,
-    stream: StreamId,
-    records: ChunkBuilder,
+    runs: Vec<(StreamId, ChunkBuilder)>,
     head: &Head,
     context: &Context,
 ) {
-    let partition = Partition::posted(stream, head.state.lane);
-    let chunk = records.finish(partition, Position::START, Position::START);
-    // No client knows this key. It only has to be new, and in one of the lane's slots.
-    let hash = xxh3_128_with_seed(&chunk.records, head.state.digest);
-    let slot = context.layout().key_slots_of(head.state.lane).start;
-    let first = hash as u64 / u64::from(SLOTS) * u64::from(SLOTS) + u64::from(slot);
-    let piece = Piece {
-        key: RequestKey([first, (hash >> 64) as u64]),
-        is_keyed: false,
-        fingerprint: 0,
-        stream,
-        sent_ms: None,
-        first_line: 0,
-        count: chunk.count as u16,
-    };
-    let (pieces, runs) = (&mut draft.posted.pieces, &mut draft.runs);
-    pieces.insert(pieces.partition_point(|it| it.stream <= stream), piece);
-    let is_not_earlier = |it: Partition| it.is_posted() && it.stream >= stream;
-    let place = runs.iter().position(|run| is_not_earlier(run[0].partition)).unwrap_or(runs.len());
-    match runs.get_mut(place).filter(|run| run[0].partition == partition) {
-        Some(run) => run.push(chunk),
-        None => runs.insert(place, vec![chunk]),
+    let mut streams = BTreeMap::new();
+    for (stream, records) in runs {
+        let partition = Partition::posted(stream, head.state.lane);
+        let chunk = records.finish(partition, Position::START, Position::START);
+        // No client knows this key. It only has to be new, and in one of the lane's slots.
+        let hash = || (xxh3_128_with_seed(&chunk.records, head.state.digest), 0);
+        streams.entry(stream).or_insert_with(hash).1 += chunk.count as u16;
+        draft.runs.push(vec![chunk]);
     }
+    let slot = context.layout().key_slots_of(head.state.lane).start;
+    draft.posted.pieces.extend(streams.into_iter().map(|(stream, (hash, count))| {
+        let first = hash as u64 / u64::from(SLOTS) * u64::from(SLOTS) + u64::from(slot);
+        let key = RequestKey([first, (hash >> 64) as u64]);
+        Piece { key, is_keyed: false, fingerprint: 0, stream, sent_ms: None, first_line: 0, count }
+    }));
 }

@@ -1,0 +1,23 @@
+# A build that had been refused took over, and its rollback left the ledger down
+
+**Who found it.** An independent test of deploys, by a model. Its script is `rolling_back_a_forced_hotfix`.
+
+**How it showed.** Changed logic exited on the first replicas, and took over once it was forced onto the last. The
+earlier build then disagreed with it, and exited everywhere.
+
+**The cause.** A build is compared only on events since the last checkpoint, and nothing remembered a refusal. A clean
+stop left no such events on an idle ledger, and always some under load.
+
+**The fix.** The checkpoint store lists the builds that have disagreed, and those that were once named. One that has
+disagreed claims no lane until `POST /v1/checkpoints` or `results accept-changes`. One that already holds the claim is
+never refused, so some build can always run. One that was once named is being rolled back to, so a shard's last node
+holds all events for the checkpoint of its stop.
+
+**What it costs.** One more read of the store at each start and for each `POST /v1/checkpoints`, and the file
+`answers/builds.json`.
+
+**The test.** `a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for` and
+`a_hotfix_is_rolled_back_under_load`. Both failed before.
+
+**What is left.** Changed logic that meets no event before it takes over is not noticed. That is how a hotfix and a
+rebuilt embedded ledger work.

@@ -205,12 +205,14 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A balance with an old file undid later changes](a-balance-undoes-changes.md)
 - [A clock that had been ahead disarmed the guard against leaps](a-corrected-clock-disarms-the-guard.md)
 - [An embedded ledger that started with a fast clock deleted its records](a-fast-clock-at-a-start-deletes-records.md)
+- [A build that had been refused took over, and its rollback left the ledger down](a-refused-build-takes-over.md)
 - [A restore forgot the retention](a-restore-forgets-the-retention.md)
 - [A restore forgot the streams' settings](a-restore-forgets-the-streams.md)
 - [A return to a former registry by restarts decoded events wrongly](a-return-to-a-registry-is-ignored.md)
 - [`layout apply` took a schema's id from a former registry](a-schema-from-the-former-registry.md)
 - [Raising the retention a second time by restarts was ignored](a-second-raise-deletes-records.md)
 - [With a log server down, one slow clock stopped the time](a-slow-clock-and-a-dead-server.md)
+- [One slow clock of two set timers too early](a-slow-clock-of-two-sets-timers-early.md)
 - [One wrong clock deleted every record of the native topics](a-wrong-clock-deletes-all-records.md)
 - [A wrong clock skipped the wait of starting over](a-wrong-clock-skips-the-wait.md)
 - [Accepted changes dropped the records of later transactions](accepted-changes-drop-later-outputs.md)
@@ -251,6 +253,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
 - [The remains of an interrupted restore made retention delete new records](interrupted-restore-wipes-new-records.md)
+- [A double in a JSON event could be off in its last bit](json-doubles-miss-their-last-bit.md)
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
@@ -269,6 +272,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A value of one of Google's common types was taken for unsent](protobuf-built-in-types.md)
 - [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
 - [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)
+- [The Python client looked up an enum's name](python-client-looks-up-an-enums-name.md)
 - [A rare kind of event was in no sample](rare-event-in-no-sample.md)
 - [`serve` was ready before its change feed was on](ready-before-the-feed.md)
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
@@ -298,4 +302,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Empty rows, totals and unreadable timers were loaded](stray-rows-in-starting-tables.md)
 - [A stuck replica said that an output had no more records](stuck-replica-serves-empty-pages.md)
 - [A time out of range was applied as the year 9999](time-is-clamped.md)
+- [A hotfix exited on every node while timers fired](timers-block-a-hotfix.md)
+- [Timers of two streams fired out of order](timers-of-two-streams-fire-out-of-order.md)
 - [A bucket that lists in no order left holes in the backup](unordered-listing-leaves-holes.md)

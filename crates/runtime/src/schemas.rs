@@ -196,7 +196,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(answer_every_id(listener, GIVE));
         let folder = tempfile::tempdir().unwrap();
-        let at = serde_json::json!({"url": format!("file://{}", folder.path().display())});
+        let at = serde_json::json!({"url": folder.path()});
         let store = CheckpointStore::open(&serde_json::from_value(at).unwrap()).unwrap();
         let [first, second] = [&url, "http://second"].map(|url| {
             let settings = serde_json::json!({

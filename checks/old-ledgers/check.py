@@ -20,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import features
+import small_examples
 from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, vectors
 
 # The upgrade steps of CHANGELOG.md, as flags of the first start.
@@ -85,6 +86,9 @@ def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
     port = reserve_ports(Cluster.PORTS)
     ledger, copy = KINDS[kind](binary, site / "ledger", port), Embedded(binary, site / "copy", port)
     try:
+        if binary.name in small_examples.EXAMPLES:
+            small_examples.check(ledger, sent, site)
+            return
         if example:
             features.check(ledger, copy, site)
             return

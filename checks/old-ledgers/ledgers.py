@@ -11,7 +11,7 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -207,10 +207,17 @@ class Cluster(Ledger):
 KINDS: dict[str, type[Embedded] | type[Cluster]] = {"embedded": Embedded, "cluster": Cluster}
 
 
-def make_archives(binary: Path, prefix: str, port: int, make: Callable[[Ledger, str, Path], None]) -> None:
+def make_archives(
+    binary: Path,
+    prefix: str,
+    port: int,
+    make: Callable[[Ledger, str, Path], None],
+    kinds: Sequence[str] = tuple(KINDS),
+    endings: Sequence[str] = ("stopped", "killed"),
+) -> None:
     """Archives what `make` leaves in a folder, for each kind of ledger and each way of ending."""
-    for kind in KINDS:
-        for ending in ("stopped", "killed"):
+    for kind in kinds:
+        for ending in endings:
             with tempfile.TemporaryDirectory() as site:
                 ledger = KINDS[kind](binary.resolve(), Path(site, "ledger"), port)
                 try:

@@ -5,12 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_protocol::{Epoch, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, NodeConfig};
+
+/// A binary holds a version with the ledger's number, but not with its tables and streams.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the ledger needs version {needed} of `{name}`, but this binary's version of that number has other \
+     tables or streams (compare their columns' types, enum variants, lifetimes and placements); run a \
+     binary that holds the ledger's version"
+)]
+pub struct OtherTables {
+    name: String,
+    needed: u32,
+}
 
 /// The facts that every node, disk and peer must agree on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -321,19 +333,16 @@ impl Identity {
     ) -> Result<&'a Arc<Application>> {
         let partial = application.versions().filter_map(|version| version.with_partial_entries());
         let found = application.versions().chain(partial).find(|version| self.is_of(version));
-        found.with_context(|| {
-            let (name, needed) = (&self.application, self.configuration.version);
-            let held: Vec<_> = application.versions().map(|it| it.version()).collect();
-            let problem = match held.contains(&needed) {
-                true => "this binary's version of that number has other tables or streams \
-                         (compare their columns' types, enum variants, lifetimes and placements)"
-                    .into(),
-                false => format!("this binary holds only the versions {held:?}"),
-            };
-            format!(
-                "the ledger needs version {needed} of `{name}`, but {problem}; \
-                 run a binary that holds the ledger's version"
-            )
+        found.ok_or_else(|| {
+            let (name, needed) = (self.application.clone(), self.configuration.version);
+            let held: Vec<_> = application.versions().map(|version| version.version()).collect();
+            match held.contains(&needed) {
+                true => OtherTables { name, needed }.into(),
+                false => anyhow::anyhow!(
+                    "the ledger needs version {needed} of `{name}`, but this binary holds only the \
+                     versions {held:?}; run a binary that holds the ledger's version"
+                ),
+            }
         })
     }
 

@@ -20,6 +20,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::Parser;
+use ledgerline_config::identity::OtherTables;
 
 pub use commands::Command;
 pub use ledgerline_api::*;
@@ -35,6 +36,21 @@ struct Arguments {
 
 /// Reads the command line and carries out the [`Command`] that it names, for `application`.
 pub fn main(application: Application) -> ExitCode {
-    let arguments = Arguments::parse();
-    run(arguments.command.run(Arc::new(application)))
+    main_among([application])
+}
+
+/// As [`main`], for an application that was released with different tables under one version number.
+/// A ledger gets the first whose tables it has, so a new one gets the very first.
+pub fn main_among<const N: usize>(applications: [Application; N]) -> ExitCode {
+    let tries = applications.map(|application| (Arguments::parse().command, Arc::new(application)));
+    run(async {
+        let mut outcome = Ok(());
+        for (command, application) in tries {
+            outcome = command.run(application).await;
+            if !outcome.as_ref().is_err_and(|error| error.is::<OtherTables>()) {
+                break;
+            }
+        }
+        outcome
+    })
 }

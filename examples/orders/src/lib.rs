@@ -5,6 +5,7 @@
 pub mod shipping;
 #[cfg(test)]
 mod tests;
+pub mod without_notes;
 
 use std::time::Duration;
 

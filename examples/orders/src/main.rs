@@ -3,5 +3,5 @@
 use std::process::ExitCode;
 
 fn main() -> Result<ExitCode, ledgerline::BuildError> {
-    orders::application().map(ledgerline::main)
+    Ok(ledgerline::main_among([orders::application()?, orders::without_notes::application()?]))
 }

@@ -111,3 +111,14 @@ pub fn application() -> Result<Application, BuildError> {
         .upgrades(crate::application()?)
         .build()
 }
+
+/// Version 2 of [the warehouse of release 0.1](crate::without_notes).
+pub fn without_notes() -> Result<Application, BuildError> {
+    crate::without_notes::builder(2, ORDERS)
+        .table(PARCELS)
+        .stream::<Purchase>("purchases", 4)
+        .stream::<Cancellation>("cancellations", 2)
+        .stream::<Shipment>("shipments", 2)
+        .upgrades(crate::without_notes::application()?)
+        .build()
+}

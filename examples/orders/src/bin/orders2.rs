@@ -2,6 +2,8 @@
 
 use std::process::ExitCode;
 
+use orders::shipping;
+
 fn main() -> Result<ExitCode, ledgerline::BuildError> {
-    orders::shipping::application().map(ledgerline::main)
+    Ok(ledgerline::main_among([shipping::application()?, shipping::without_notes()?]))
 }

@@ -116,12 +116,16 @@ pub fn json_numbers(mut json: &[u8]) -> impl Iterator<Item = &str> {
     })
 }
 
-/// A JSON number in plain digits, the same for all its spellings. `None` if it is far beyond any decimal.
-fn without_exponent(text: &str) -> Option<String> {
+/// A number in plain digits, the same for all its spellings. `None` if it is none, or far beyond any decimal.
+pub fn without_exponent(text: &str) -> Option<String> {
     let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (sign, number) = number.strip_prefix('-').map_or(("", number), |rest| ("-", rest));
+    let sign = if number.starts_with('-') { "-" } else { "" };
+    let number = number.strip_prefix(['-', '+']).unwrap_or(number);
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
     let all = [whole, fraction].concat();
+    if all.is_empty() || !all.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
     let from_first = all.trim_start_matches('0');
     let digits = from_first.trim_end_matches('0');
     if digits.is_empty() {

@@ -9,6 +9,8 @@ use chrono::{DateTime, FixedOffset, SecondsFormat};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::rules::Rules;
+
 const EXPECTED: &str = "a time with its offset from UTC, such as 2027-01-08T15:04:05Z";
 
 /// A moment in UTC, to the microsecond, in the years 0 to 9999. Arithmetic stops at those ends.
@@ -71,6 +73,10 @@ impl Timestamp {
 
     /// Reads RFC 3339 or SQL's spelling, and says whether no digit was dropped.
     pub(crate) fn parse(text: &str) -> Option<(Timestamp, bool)> {
+        // chrono would take `27-01-08` for a day in the year 27.
+        if text.trim_start().find('-')? < 4 && !Rules::are_first() {
+            return None;
+        }
         // PostgreSQL and DuckDB leave out the offset's minutes.
         let as_sql = |_| DateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S%.f%#z");
         let time = text.parse::<DateTime<FixedOffset>>().or_else(as_sql).ok()?;

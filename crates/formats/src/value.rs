@@ -107,6 +107,13 @@ impl<'a> Value<'a> {
         fit((time.unix_millis() == millis || rules == Rules::First).then_some(time))
     }
 
+    /// Whether this time has digits beyond the microsecond, which a [`Timestamp`] drops.
+    pub fn has_nanoseconds(self, rules: Rules) -> bool {
+        let fraction = self.text().unwrap_or_default().iter().skip_while(|&&byte| byte != b'.');
+        let mut finer = fraction.skip(1).take_while(|byte| byte.is_ascii_digit()).skip(6);
+        rules != Rules::First && finer.any(|&digit| digit != b'0')
+    }
+
     /// A decimal's digits, if this many places hold it exactly.
     pub fn units(self, places: u8, rules: Rules) -> Fit<i128> {
         fit(match self.token() {

@@ -3,7 +3,7 @@
 //! Only the registry's own word that it lacks a schema is an answer. Every other failure may pass, so
 //! it must reject no event.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -106,7 +106,7 @@ impl Registry {
             Answer::TooLarge => return too_large(),
         };
         let language = root.schema_type.unwrap_or_default();
-        let (mut open, mut seen, mut texts) = (vec![root], BTreeSet::new(), Vec::new());
+        let (mut open, mut seen, mut texts) = (vec![root], BTreeMap::new(), Vec::new());
         while let Some(inner) = open.last_mut().filter(|_| language != Language::Json) {
             let Some(reference) = inner.references.as_mut().and_then(VecDeque::pop_front) else {
                 texts.extend(open.pop().map(|it| it.schema));
@@ -114,14 +114,23 @@ impl Registry {
             };
             let path = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
             let request = self.request(Method::GET, &path)?;
-            // As in Confluent's registry, the first schema that is met under a name counts.
-            if !seen.insert(reference.name.unwrap_or_else(|| reference.subject.clone())) {
+            // Avro's bytes depend on the version, and Confluent writes by the first that it meets. A
+            // Protobuf producer has one version of each file, whose fields an older one would hide.
+            let name = reference.name.clone().unwrap_or_else(|| reference.subject.clone());
+            let stays = |(subject, version): &(String, i64)| {
+                language != Language::Protobuf
+                    || *subject != reference.subject
+                    || version.cast_unsigned() >= reference.version.cast_unsigned()
+            };
+            if seen.get(&name).is_some_and(stays) {
                 continue;
             } else if ["", ".", ".."].contains(&&*reference.subject) {
                 return unusable("it refers to a subject that no URL can name");
             }
+            seen.insert(name, (reference.subject, reference.version));
+            let count = open.len() + texts.len();
             match self.send(request, &mut room_bytes).await? {
-                Answer::Given(referred) if seen.len() <= MOST_REFERENCES => open.push(referred),
+                Answer::Given(referred) if count <= MOST_REFERENCES => open.push(referred),
                 Answer::NotFound => {
                     let why = "the registry lacks one that it refers to";
                     return Ok(Found::Missing(format!("schema {id} cannot be used: {why}")));

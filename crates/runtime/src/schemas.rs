@@ -1,6 +1,6 @@
 //! Looking up schemas for a replica, until the registry answers or the replica ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,8 +23,10 @@ const AT_ONCE: usize = 8;
 const AFTER_ANSWER: Duration = Duration::from_millis(10);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// A registry's server may lag behind the one that gave a producer its id. So it must deny an id for this
-/// long without a break. The engine then asks once more, for the events that have arrived meanwhile.
-const DENIAL: Duration = Duration::from_secs(45);
+/// long without a break. Later events with that id then need only one more denial.
+const DENIAL: Duration = Duration::from_secs(90);
+/// So many such ids are remembered.
+const MOST_DENIED: usize = 4096;
 const AFTER_DENIAL: Duration = Duration::from_secs(1);
 /// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
 const LIKELY_IDS: std::ops::Range<u32> = 1..1 << 24;
@@ -45,6 +47,8 @@ struct Shared {
     turns: Semaphore,
     /// The last failure of each look-up that is still open.
     failures: Mutex<BTreeMap<(u32, LaneId), String>>,
+    /// The ids that the registry has denied for long enough.
+    denied: Mutex<BTreeSet<u32>>,
     inputs: Inputs,
     ended: CancellationToken,
 }
@@ -56,9 +60,19 @@ impl SchemaFinder {
         inputs: Inputs,
         troubles: &SchemaTroubles,
     ) -> SchemaFinder {
-        let ((client, failures, ended), turns) = (Default::default(), Semaphore::new(AT_ONCE));
-        let shared =
-            Arc::new(Shared { config, is_disputed, check, client, turns, failures, inputs, ended });
+        let ((client, failures, denied, ended), turns) =
+            (Default::default(), Semaphore::new(AT_ONCE));
+        let shared = Arc::new(Shared {
+            config,
+            is_disputed,
+            check,
+            client,
+            turns,
+            failures,
+            denied,
+            inputs,
+            ended,
+        });
         *troubles.0.lock() = Arc::downgrade(&shared);
         SchemaFinder(shared)
     }
@@ -88,10 +102,7 @@ impl Shared {
     async fn take_turn(&self, lane: LaneId, id: u32, denied_since: &mut Option<Instant>) -> bool {
         let _turn = self.turns.acquire().await;
         match self.ask(id).await {
-            Ok(Found::Missing(why))
-                if LIKELY_IDS.contains(&id)
-                    && denied_since.get_or_insert_with(Instant::now).elapsed() < DENIAL =>
-            {
+            Ok(Found::Missing(why)) if !self.believes_denial(id, denied_since) => {
                 let why = format!("{why}. If it goes on saying so, those events are rejected");
                 self.failures.lock().insert((id, lane), why);
                 sleep(AFTER_ANSWER).await;
@@ -99,7 +110,10 @@ impl Shared {
             }
             Ok(found) => {
                 let resolution = match found {
-                    Found::Settled(resolution) => resolution,
+                    Found::Settled(resolution) => {
+                        self.denied.lock().remove(&id);
+                        resolution
+                    }
                     Found::Missing(why) => Err(why),
                 };
                 self.failures.lock().remove(&(id, lane));
@@ -118,6 +132,17 @@ impl Shared {
                 false
             }
         }
+    }
+
+    fn believes_denial(&self, id: u32, since: &mut Option<Instant>) -> bool {
+        let mut denied = self.denied.lock();
+        if since.get_or_insert_with(Instant::now).elapsed() >= DENIAL {
+            if denied.len() >= MOST_DENIED {
+                denied.clear();
+            }
+            denied.insert(id);
+        }
+        denied.contains(&id) || !LIKELY_IDS.contains(&id)
     }
 
     async fn ask(&self, id: u32) -> Result<Found> {
@@ -229,6 +254,7 @@ mod tests {
         assert!(
             finder.0.take_turn(LaneId(0), 7, &mut denied_since.map(|since| since - DENIAL)).await
         );
+        assert!(finder.0.take_turn(LaneId(1), 7, &mut None).await, "later events wait again");
         assert!(finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
         assert!(troubles.alert("node").is_none());
     }

@@ -37,7 +37,7 @@ pub use crate::decimal::{
 pub use crate::fields::unions::{field_mark, open_branch, open_only_record};
 pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
 pub use crate::key_set::PackedKeys;
-pub use crate::numbers::json_numbers;
+pub use crate::numbers::{json_numbers, without_exponent};
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 pub use crate::panics::quietly;
 pub use crate::rules::Rules;

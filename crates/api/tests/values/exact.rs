@@ -17,6 +17,7 @@ enum Request {
     Cents { amount: Money },
     Coins { amount: Coins },
     Double { amount: f64, beside: Option<Coins> },
+    Moment { amount: Timestamp },
     Times { left: Coins, right: Coins },
 }
 
@@ -32,6 +33,7 @@ impl Event for Request {
             Request::Double { amount, beside } => {
                 format!("{amount:e} {}", beside.unwrap_or_default())
             }
+            Request::Moment { amount } => amount.to_string(),
             Request::Times { left, right } => left.times(right).to_string(),
         };
         Ok(One { value })
@@ -85,6 +87,8 @@ fn new_events_are_exact_and_older_ones_keep_their_answers() {
             "15 digits",
             "\"1e0 250.289719626168220",
         ),
+        (amount("moment", r#""27-01-08 15:04:05Z""#), "\"0027-01-08", "malformed"),
+        (amount("moment", r#""0027-01-08 15:04:05Z""#), "\"0027-01-08", "\"0027-01-08"),
         (amount("cents", "1e-400"), r#""0.00""#, "malformed"),
         (amount("cents", "1.50E+2"), r#""150.00""#, r#""150.00""#),
         (amount("cents", "100000000000000000001"), "15 digits", r#""100000000000000000001.00""#),

@@ -70,6 +70,7 @@ impl Schema {
                     Unit::Nanos => fit(value.time(walk.rules)?.unix_micros().checked_mul(1000)),
                 });
                 put_zigzag(number?, out);
+                walk.round_if(value.has_nanoseconds(walk.rules));
             }
             Type::Enum(ref symbols) => put_zigzag(value.place_among(symbols.iter())? as i64, out),
             Type::Array(kind) => {

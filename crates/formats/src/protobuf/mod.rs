@@ -53,6 +53,8 @@ pub enum Meaning {
     Timestamp,
     /// A `confluent.type.Decimal`.
     Decimal,
+    /// A `google.type.Decimal`.
+    DecimalText,
 }
 
 /// One of a message's fields.

@@ -5,12 +5,14 @@
 
 use std::ops::Range;
 
+use ledgerline_api::erased::without_exponent;
 use ledgerline_api::{Fields, Timestamp, Token};
 
 use super::{DELIMITED, FIXED_32, FIXED_64, Field, Kind, Meaning, Message, Schema, Shape, VARINT};
 use crate::wire::{Budget, Input, OUT_OF_RANGE, unzigzag};
 use crate::{Rules, Unreadable, decimal};
 
+const NO_DECIMAL: Unreadable = "a decimal is not text";
 const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
 
 /// One value as it was sent.
@@ -79,6 +81,13 @@ impl<'a> Reader<'a> {
                 let is_first = self.rules == Rules::First;
                 let places = if is_first { last(2).cast_signed() } else { (last(2) as i32).into() };
                 decimal::read(self.bytes(last(0)), places, self.rules, self.out)?;
+            }
+            Meaning::DecimalText => {
+                // In JSON, a positive exponent is refused as a spreadsheet's rounding.
+                let text = Some(self.bytes(last(0))).filter(|text| !text.is_empty());
+                let text = str::from_utf8(text.unwrap_or(b"0")).map_err(|_| NO_DECIMAL)?;
+                let plain = text.contains(['e', 'E']).then(|| without_exponent(text)).flatten();
+                Token::Text(plain.as_deref().unwrap_or(text).as_bytes()).write(self.out);
             }
             Meaning::Object => {
                 let mut next = first;

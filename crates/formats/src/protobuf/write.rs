@@ -38,11 +38,13 @@ impl Schema {
             |index: usize, value: Value| self.put_one(fit(of.fields.get(index))?, value, walk, out);
         let integer = |number: i64| Value::Bare(Token::Integer(number.into()));
         match of.meaning {
-            Meaning::Wrapper => put(0, value),
+            Meaning::Wrapper | Meaning::DecimalText => put(0, value),
             Meaning::Timestamp => {
                 let micros = value.time(rules)?.unix_micros();
                 put(0, integer(micros.div_euclid(1_000_000)))?;
-                put(1, integer(micros.rem_euclid(1_000_000) * 1000))
+                put(1, integer(micros.rem_euclid(1_000_000) * 1000))?;
+                walk.round_if(value.has_nanoseconds(rules));
+                Ok(())
             }
             Meaning::Decimal => {
                 let exact = |places| Some((value.units(places, rules).ok()?, places));

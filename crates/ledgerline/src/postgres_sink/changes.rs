@@ -15,15 +15,29 @@ use super::statements::{Statements, array_of};
 const IS_PLAIN: &str = "SELECT NOT relhastriggers AND relnatts = $2::bigint
     FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
 
-/// The statements that drop the index `$2` of the table `$1`, and that make it again.
+/// The statements that drop the index `$2` of the table `$1`, and that make it again. They keep it the
+/// table's replica identity, and keep the foreign keys to it, unless those act on an update.
 const REBUILD: &str = "SELECT
-    CASE WHEN own.oid IS NULL THEN format('DROP INDEX %s', indexrelid::regclass)
-        ELSE format('ALTER TABLE %s DROP CONSTRAINT %I', indrelid::regclass, relname) END,
-    CASE WHEN own.oid IS NULL THEN pg_get_indexdef(indexrelid)
-        ELSE format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-            indrelid::regclass, relname, pg_get_constraintdef(own.oid)) END
+    concat_ws('; ', keys.dropping,
+        CASE WHEN indisreplident THEN format('ALTER TABLE %s REPLICA IDENTITY FULL', indrelid::regclass) END,
+        CASE WHEN own.oid IS NULL THEN format('DROP INDEX %s', indexrelid::regclass)
+            ELSE format('ALTER TABLE %s DROP CONSTRAINT %I', indrelid::regclass, relname) END),
+    concat_ws('; ',
+        CASE WHEN own.oid IS NULL THEN pg_get_indexdef(indexrelid)
+            ELSE format('ALTER TABLE %s ADD CONSTRAINT %I %s',
+                indrelid::regclass, relname, pg_get_constraintdef(own.oid)) END,
+        CASE WHEN indisreplident
+            THEN format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', indrelid::regclass, relname) END,
+        keys.adding)
     FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON pg_class.oid = indexrelid
-    LEFT JOIN pg_catalog.pg_constraint AS own ON conindid = indexrelid AND contype IN ('u', 'x')
+    LEFT JOIN pg_catalog.pg_constraint AS own ON conindid = indexrelid AND contype IN ('u', 'x'),
+    LATERAL (SELECT
+        string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', key.conrelid::regclass, key.conname), '; '),
+        string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s',
+            key.conrelid::regclass, key.conname, pg_get_constraintdef(key.oid)), '; ')
+        FROM pg_catalog.pg_constraint AS key
+        WHERE key.conindid = indexrelid AND key.contype = 'f' AND key.confupdtype = 'a' AND key.conislocal
+    ) AS keys (dropping, adding)
     WHERE indrelid = to_regclass($1) AND relname::text = $2";
 
 /// Writes the last change of each of some rows of one table.
@@ -33,34 +47,63 @@ pub(super) async fn apply(
     changes: Vec<LastChange>,
 ) -> Result<()> {
     let (deleted, written): (Vec<_>, Vec<_>) = changes.into_iter().partition(|row| row.is_deleted);
-    execute(transaction, &statements.delete(), &deleted).await?;
-    let (table, mut dropped) = (&statements.name, Vec::<String>::new());
-    while let Some(collision) = update(transaction, statements, &written).await? {
-        let columns = statements.table.columns().len() as i64;
-        if transaction.query_one(IS_PLAIN, &[table, &columns]).await?.get(0) {
-            execute(transaction, &statements.delete(), &written).await?;
-            return Ok(execute(transaction, &statements.insert(), &written).await?);
+    execute(transaction, &statements.delete(), &arrays_of(deleted)).await?;
+    let mut dropped = DroppedIndexes::default();
+    dropped.upsert(transaction, statements, &arrays_of(written)).await?;
+    dropped.restore(transaction).await
+}
+
+/// Whether nothing of the user's is lost if rows are deleted from a table with so many of our columns.
+pub(super) async fn is_plain(
+    transaction: &Transaction<'_>,
+    table: &str,
+    columns: usize,
+) -> Result<bool> {
+    Ok(transaction.query_one(IS_PLAIN, &[&table, &(columns as i64)]).await?.get(0))
+}
+
+/// The statements that make again the user's indexes that were in the way.
+#[derive(Default)]
+pub(super) struct DroppedIndexes(Vec<String>);
+
+impl DroppedIndexes {
+    pub async fn upsert(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        statements: &Statements<'_>,
+        arrays: &[String],
+    ) -> Result<()> {
+        let table = &statements.name;
+        while let Some(collision) = update(transaction, statements, arrays).await? {
+            if is_plain(transaction, table, statements.table.columns().len()).await? {
+                execute(transaction, &statements.delete(), arrays).await?;
+                return Ok(execute(transaction, &statements.insert(), arrays).await?);
+            }
+            // Deleting a row would lose the user's columns, or cascade into the user's tables.
+            let found = transaction.query_opt(REBUILD, &[table, &collision.constraint()]).await?;
+            let rebuild = found.ok_or(collision)?;
+            transaction.batch_execute(rebuild.get(0)).await?;
+            self.0.push(rebuild.get(1));
         }
-        // Deleting a row would lose the user's columns, or cascade into the user's tables.
-        let found = transaction.query_opt(REBUILD, &[table, &collision.constraint()]).await?;
-        let rebuild = found.ok_or(collision)?;
-        transaction.batch_execute(rebuild.get(0)).await?;
-        dropped.push(rebuild.get(1));
+        Ok(())
     }
-    for index in dropped {
-        tracing::warn!(
-            "rows have traded values, which a DEFERRABLE constraint would allow: {index}"
-        );
-        transaction.batch_execute(&index).await?;
+
+    pub async fn restore(self, transaction: &Transaction<'_>) -> Result<()> {
+        for index in self.0 {
+            tracing::warn!(
+                "rows have traded values, which a DEFERRABLE constraint would allow: {index}"
+            );
+            transaction.batch_execute(&index).await?;
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Changes nothing if two rows collide in an index, and returns that error.
 async fn update(
     transaction: &mut Transaction<'_>,
     statements: &Statements<'_>,
-    rows: &[LastChange],
+    rows: &[String],
 ) -> Result<Option<DbError>> {
     if rows.is_empty() {
         return Ok(None);
@@ -80,11 +123,16 @@ async fn update(
 async fn execute(
     transaction: &Transaction<'_>,
     statement: &str,
-    changes: &[LastChange],
+    arrays: &[String],
 ) -> Result<(), tokio_postgres::Error> {
-    let mut rows = changes.iter().map(|change| change.row.get()).peekable();
-    while rows.peek().is_some() {
-        transaction.execute(statement, &[&array_of(&mut rows, STATEMENT_BYTES)]).await?;
+    for array in arrays {
+        transaction.execute(statement, &[array]).await?;
     }
     Ok(())
+}
+
+fn arrays_of(changes: Vec<LastChange>) -> Vec<String> {
+    let mut rows = changes.into_iter().map(|change| Box::<str>::from(change.row)).peekable();
+    let next = || rows.peek().is_some().then(|| array_of(&mut rows, STATEMENT_BYTES));
+    std::iter::from_fn(next).collect()
 }

@@ -43,7 +43,7 @@ pub(super) struct Cursor {
     /// Records of that snapshot's epochs may then lie ahead.
     #[serde(default)]
     pub is_estimate: bool,
-    /// Whether that was so recently that retention cannot have deleted a later change.
+    /// Whether that was by this process, which has yet to search for the true offset.
     #[serde(skip)]
     pub is_fresh: bool,
 }
@@ -176,11 +176,16 @@ impl Feed {
         count: u64,
     ) -> Result<Vec<LastChange>> {
         let (topic, mut last) = (format!("{table}.changes"), HashMap::new());
-        let count_before = cursor.count;
+        let (count_before, was_fresh) = (cursor.count, cursor.is_fresh);
+        let lack =
+            || format!("partition {partition} of {topic} lacks changes up to epoch {through}");
         while cursor.count < count {
             let limit = if cursor.is_estimate { PAGE_RECORDS } else { count - cursor.count };
             let body = self.read((&topic, partition), cursor, limit).await?;
             let page: Page<&RawValue> = parse(&body, &topic)?;
+            // A search from the oldest record has come to the end, so retention has outrun the load.
+            let is_searching = was_fresh && !cursor.is_fresh;
+            ensure!(!is_searching || cursor.offset != Some(page.next_offset), MustLoad(lack()));
             cursor.pass(&page)?;
             for Record { offset, key, value } in page.records {
                 let value: Change = parse(payload(value, &topic)?, &topic)?;
@@ -188,9 +193,7 @@ impl Feed {
                     continue;
                 }
                 if value.source.epoch > through {
-                    cursor.give_up_offset(format!(
-                        "partition {partition} of {topic} lacks changes up to epoch {through}"
-                    ))?;
+                    cursor.give_up_offset(lack())?;
                     cursor.count = count_before;
                     break;
                 }

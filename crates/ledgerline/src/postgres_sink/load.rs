@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Plan};
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Mark, OutputId, OutputTopic, StreamTopic};
 use ledgerline_support::HistoryName;
@@ -15,6 +15,7 @@ use tokio_postgres::{Client, Transaction};
 
 use super::failures::Passing;
 use super::feed::Cursor;
+use super::refill::Refill;
 use super::session::{NEVER_IDLE, keeping_alive};
 use super::statements::{LIST_COLUMNS, Statements, array_of};
 use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
@@ -43,7 +44,11 @@ impl PostgresSink {
         tracing::info!("loading the snapshot of epoch {}", manifest.epoch());
         let begun = histories.named_before(manifest.epoch().next()).count() as u32;
         let cursors = |output| cursors((&identity, histories.current), &manifest, output);
-        let (transaction, mut tables, mut inserts) =
+        // The plan pins the checkpoint, which emptying a large table could outlast.
+        let from = |table| manifest.layout.feed_of(table).is_none().then_some(manifest.epoch());
+        let plan = async { Ok(store.plan_by_table(0..SLOTS, from, &manifest).await?) };
+        let plan = keeping_alive(client, plan).await?;
+        let (mut transaction, mut tables, mut refills) =
             (client.transaction().await?, Vec::new(), BTreeMap::new());
         transaction.batch_execute(NEVER_IDLE).await?;
         for table in version.tables() {
@@ -57,16 +62,18 @@ impl PostgresSink {
                  it. Drop or rename that table, or name another --schema",
                 self.schema
             );
-            let prepared =
-                transaction.batch_execute(&statements.prepare(existing.as_deref())).await;
-            prepared
-                .with_context(|| format!("cannot make table {name} in schema {}", self.schema))?;
-            inserts.insert(table.id(), statements.insert());
+            let refill =
+                Refill::begin(&transaction, (&self.schema, statements), existing.as_deref());
+            let context = || format!("cannot make table {name} in schema {}", self.schema);
+            refills.insert(table.id(), refill.await.with_context(context)?);
             let (name, columns, partitions) = (name.into(), table.columns().len(), cursors(fed));
             let interruptions = fed.interruptions + begun;
             tables.push(Copied { name, columns, interruptions, partitions });
         }
-        insert_rows(&transaction, &inserts, (store, &manifest), version).await?;
+        write_rows(&mut transaction, &mut refills, (store, &manifest, plan), version).await?;
+        for refill in refills.into_values() {
+            refill.finish(&transaction).await?;
+        }
         let (founder, epoch, markers) =
             (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
         let progress = Progress { format: FORMAT, ledger, founder, epoch, markers, tables };
@@ -98,16 +105,13 @@ fn cursors(
     cursors.collect()
 }
 
-/// Runs each table's statement on all of its rows in a checkpoint.
-async fn insert_rows(
-    transaction: &Transaction<'_>,
-    inserts: &BTreeMap<TableId, String>,
-    (store, manifest): (&CheckpointStore, &Manifest),
+/// Gives each table all of its rows in a checkpoint.
+async fn write_rows(
+    transaction: &mut Transaction<'_>,
+    refills: &mut BTreeMap<TableId, Refill<'_>>,
+    (store, manifest, plan): (&CheckpointStore, &Manifest, Plan),
     version: &Arc<Application>,
 ) -> Result<()> {
-    let from = |table| (!inserts.contains_key(&table)).then_some(manifest.epoch());
-    let plan = async { Ok(store.plan_by_table(0..SLOTS, from, manifest).await?) };
-    let plan = keeping_alive(transaction.client(), plan).await?;
     let (store, version, time) = (store.clone(), version.clone(), manifest.checkpoint.time());
     let (sender, mut arrays) = mpsc::channel(2);
     let reading = tokio::task::spawn_blocking(move || {
@@ -137,7 +141,7 @@ async fn insert_rows(
     while let Some((table, array)) =
         keeping_alive(transaction.client(), arrays.recv().map(Ok)).await?
     {
-        transaction.execute(&inserts[&table], &[&array]).await?;
+        refills.get_mut(&table).context("a table has no feed")?.write(transaction, array).await?;
     }
     keeping_alive(transaction.client(), reading.await??.finish().map(Ok)).await
 }

@@ -8,6 +8,7 @@ mod changes;
 mod failures;
 mod feed;
 mod load;
+mod refill;
 mod session;
 mod statements;
 

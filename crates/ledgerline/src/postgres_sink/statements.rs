@@ -44,28 +44,52 @@ impl<'a> Statements<'a> {
         Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
     }
 
-    /// Leaves the table empty, with all its columns, given those that it has if it exists. It then keeps
-    /// its indexes, views and grants.
-    pub fn prepare(&self, existing: Option<&[String]>) -> String {
-        let (name, columns) = (&self.name, self.table.columns());
-        let define = |it: &Column| {
-            let constraint = if it.nullable { "" } else { " NOT NULL" };
-            format!("{} {}{constraint}", target(it), sql_type(it))
+    pub fn create(&self) -> String {
+        let define = |column: &Column| {
+            let constraint = if column.nullable { "" } else { " NOT NULL" };
+            format!("{} {}{constraint}", target(column), sql_type(column))
         };
-        let Some(existing) = existing else {
-            return format!(
-                "CREATE TABLE {name} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
-                list(columns, define),
-                key_name(self.table.name()),
-                self.key()
-            );
+        format!(
+            "CREATE TABLE {} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
+            self.name,
+            list(self.table.columns(), define),
+            key_name(self.table.name()),
+            self.key()
+        )
+    }
+
+    /// For each column that is not among the `existing` ones, the statement that adds it, and the one
+    /// for when every row has its value.
+    pub fn additions(&self, existing: &[String]) -> Vec<(String, String)> {
+        let columns = self.table.columns().iter();
+        let lacking = columns.filter(|column| !existing.contains(&name_in_copy(column)));
+        let add = |column: &Column| {
+            let (table, name, kind) = (&self.name, target(column), sql_type(column));
+            let verb = if column.nullable { "DROP" } else { "SET" };
+            (
+                format!("ALTER TABLE {table} ADD COLUMN {name} {kind}"),
+                format!("ALTER TABLE {table} ALTER {name} {verb} NOT NULL"),
+            )
         };
-        // ALTER TABLE shuts out every query until the load is committed, even if it adds nothing.
-        let lacking = columns.iter().filter(|column| !existing.contains(&name_in_copy(column)));
-        let additions =
-            lacking.map(|column| format!("; ALTER TABLE {name} ADD COLUMN {}", define(column)));
-        // After TRUNCATE, a reader with an older snapshot would find the table empty.
-        format!("DELETE FROM {name}{}", String::from_iter(additions))
+        lacking.map(add).collect()
+    }
+
+    /// The statements that make a scratch table, note the parameter's keys in it, and delete all rows
+    /// whose keys were not noted.
+    pub fn sweep(&self, schema: &str) -> [String; 3] {
+        let (name, key) = (&self.name, self.key());
+        let kept = format!("{}.{}", quoted(schema), key_name(self.table.name()));
+        let of = |table| list(self.table.key_columns(), |key| format!("{table}.{}", target(key)));
+        [
+            format!("CREATE UNLOGGED TABLE {kept} AS SELECT {key} FROM {name} WITH NO DATA"),
+            format!("INSERT INTO {kept} {}", select(self.table.key_columns())),
+            format!(
+                "ANALYZE {kept}; DELETE FROM {name} AS target WHERE NOT EXISTS \
+                 (SELECT FROM {kept} AS kept WHERE ({}) = ({})); DROP TABLE {kept}",
+                of("kept"),
+                of("target")
+            ),
+        ]
     }
 
     pub fn insert(&self) -> String {

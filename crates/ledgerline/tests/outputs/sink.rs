@@ -45,6 +45,14 @@ pub fn touch_only_its_own_tables(site: &Site) {
     );
     assert_eq!(site.sql("SELECT DISTINCT note FROM bank.accounts").unwrap(), "kept");
 
+    // Nor may a reload, which deletes only the rows that the ledger lacks.
+    site.sql("INSERT INTO bank.accounts VALUES (777, 7); DROP TABLE bank.excluded").unwrap();
+    pay(site, 30, json!({ "from": 1, "to": 0, "amount": 4 }));
+    eventually("it is loaded", || site.sql("TABLE bank.excluded").ok());
+    await_equal_copy(site);
+    assert_eq!(site.sql("TABLE notes").unwrap(), "1");
+    assert_eq!(site.sql("SELECT DISTINCT note FROM bank.accounts").unwrap(), "kept");
+
     // A reload must not alter a table that has all its columns, as that would shut out all queries.
     site.sql(FORBID_ALTERING).unwrap();
     for (id, statement) in
@@ -93,6 +101,70 @@ fn check_headers_of_a_dead_letter(site: &Site) {
     let headers = &crate::read(site, "dead", 0, |all| !all.is_empty())[0]["headers"];
     let reason = json!(["ledgerline-reason", "malformed"]);
     assert!(headers.as_array().unwrap().contains(&reason), "{headers}");
+}
+
+pub fn keep_what_depends_on_an_index(site: &Site) {
+    site.start(FEED);
+    site.start_postgres();
+    let _sink = site.spawn(&site.sink());
+    pay(site, 0, json!({}));
+    await_equal_copy(site);
+    let depend = "DELETE FROM bank.accounts WHERE id > 1;
+        ALTER TABLE bank.accounts ADD CONSTRAINT one UNIQUE (balance);
+        ALTER TABLE bank.accounts REPLICA IDENTITY USING INDEX one;
+        CREATE TABLE sums (sum bigint CONSTRAINT known REFERENCES bank.accounts (balance));
+        CREATE PUBLICATION everything FOR ALL TABLES";
+    site.sql(depend).unwrap();
+    for (id, from, to) in [(1, 1, 0), (2, 0, 1)] {
+        pay(site, id, json!({ "from": from, "to": to, "amount": 2 }));
+        let richest =
+            || site.sql("SELECT id FROM bank.accounts ORDER BY balance DESC LIMIT 1").ok();
+        eventually("the rows trade", || richest().filter(|id| *id == to.to_string()));
+    }
+    assert!(site.sql("INSERT INTO sums VALUES (-1)").unwrap_err().contains("known"));
+    assert_eq!(site.sql("SELECT count(*) FROM pg_index WHERE indisreplident").unwrap(), "1");
+    site.control_postgres("stop");
+}
+
+/// Holds a load up until the table `gate` has a row.
+const HOLD_LOADS: &str = "CREATE TABLE gate ();
+    CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        WHILE NOT EXISTS (TABLE gate) LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN NULL; END $$;
+    CREATE TRIGGER hold AFTER DELETE ON bank.accounts EXECUTE FUNCTION hold();
+    DROP TABLE bank.memos";
+
+pub fn outlast_the_retention_in_a_load(site: &Site) {
+    site.start("--change-feed accounts,memos");
+    site.start_postgres();
+    let file = site.path("ledger/ledgerline.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "\n[topics]\nretention_seconds = 5\n")
+        .unwrap();
+    site.run(&format!("settings apply {CONFIG} --accept-data-loss")).unwrap();
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    site.sql(HOLD_LOADS).unwrap();
+    let _sink = site.spawn(&site.sink());
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    eventually("the load is held", || site.sql(sleepers).ok().filter(|count| count == "1"));
+    pay(site, 1, json!({}));
+    let mut keys = 2..;
+    for table in ["accounts", "memos"] {
+        eventually("the changes are deleted", || {
+            crate::post(site, keys.next()?, "{}");
+            site.http.post(site.url("/v1/checkpoints")?).send().ok()?;
+            let page =
+                |partition| format!("/v1/outputs/{table}.changes/partitions/{partition}/records");
+            let pages = (0..).map(|partition| site.get(&page(partition)));
+            pages
+                .take_while(|page| page.0 != 404)
+                .all(|page| page.1["records"] == json!([]))
+                .then_some(())
+        });
+    }
+    site.sql("INSERT INTO gate DEFAULT VALUES").unwrap();
+    await_equal_copy(site);
+    site.control_postgres("stop");
 }
 
 pub fn wait_out_outages(site: &Site) {

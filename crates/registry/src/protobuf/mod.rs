@@ -137,7 +137,8 @@ impl<'a> Compiler<'a> {
         let meaning = match (name, &kinds[..]) {
             (".google.protobuf.Timestamp", _) => Meaning::Timestamp,
             (".confluent.type.Decimal", [(Kind::Bytes, _), ..]) => Meaning::Decimal,
-            (_, [(_, true)]) if is_wrapper || name == ".google.type.Decimal" => Meaning::Wrapper,
+            (".google.type.Decimal", [(Kind::String, true)]) => Meaning::DecimalText,
+            (_, [(_, true)]) if is_wrapper => Meaning::Wrapper,
             _ if is_map_entry(message) => Meaning::MapEntry,
             _ => Meaning::Object,
         };

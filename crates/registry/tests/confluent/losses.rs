@@ -30,15 +30,19 @@ fn a_member_that_is_left_out_or_rounded_is_named_unless_that_is_allowed() {
         optional("single", json!("float")),
         optional("double", json!("double")),
         optional("at", json!({"type": "long", "logicalType": "timestamp-millis"})),
+        optional("fine", json!({"type": "long", "logicalType": "timestamp-nanos"})),
         {"name": "variant", "type": ["null", record("A"), record("B")]},
         {"name": "loose", "type": ["null", "Item", {"type": "map", "values": "string"}]},
     ]));
     let proto =
         "syntax = 'proto3'; message R { message Item { int32 n = 1; } repeated Item items = 1;
-        float single = 2; double double = 3; oneof either { int32 left = 4; int32 right = 5; } }";
+        float single = 2; double double = 3; oneof either { int32 left = 4; int32 right = 5; }
+        google.protobuf.Timestamp fine = 6; }";
     let proto = compile(Protobuf, &[proto]).unwrap();
     let for_both = [
         (json!({"items": [{"n": 1}], "other": null, "single": 0.1, "double": 1u64 << 60}), None),
+        (json!({"fine": "2027-01-08T15:04:05.123456000Z"}), None),
+        (json!({"fine": "2027-01-08T15:04:05.123456789Z"}), Some("fine")),
         (json!({"other": 0}), Some("other")),
         (json!({"id": "only a result has it as its key"}), Some("id")),
         (json!({"items": [{"n": 1}, {"n": 2, "inner": 3}]}), Some("inner")),

@@ -55,6 +55,21 @@ fn a_decimal_may_have_a_negative_scale() {
     assert_eq!(read(&schema, &record), Ok(One { value: Decimal::<2>::from(500) }));
 }
 
+#[test]
+fn googles_decimal_may_have_any_exponent_or_be_empty() {
+    let schema = file("message R { google.type.Decimal value = 1; }");
+    let read = |text: &str| {
+        let head = [0, 10, text.len() as u8 + 2, 10, text.len() as u8];
+        read::<One<Decimal<2>>>(&schema, &framed(&[&head, text.as_bytes()].concat())).ok()
+    };
+    for (text, whole) in [("1.5E+3", 1500), ("+.25e3", 250), ("-2e0", -2), ("100e-2", 1), ("", 0)] {
+        assert_eq!(read(text), Some(One { value: whole.into() }), "{text}");
+    }
+    for text in ["e3", "1e999", "--1e3", "1e-3", "one"] {
+        assert_eq!(read(text), None, "{text}");
+    }
+}
+
 /// `make_generated.py` has written them, with every built-in type.
 #[test]
 fn generated_messages_are_read_as_googles_library_wrote_them() {

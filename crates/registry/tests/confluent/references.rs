@@ -45,3 +45,23 @@ async fn the_first_version_of_a_name_counts_and_a_missing_one_is_not_final() {
         assert!(matches!(registry.look_up(id).await.unwrap(), Found::Missing(_)));
     }
 }
+
+#[tokio::test]
+async fn the_highest_version_of_a_protobuf_file_counts() {
+    let refer = |name, version| json!({"name": name, "subject": name, "version": version});
+    let root = |references| json!({"schemaType": "PROTOBUF", "schema": "message Sale { optional Discount value = 1; }", "references": references});
+    let registry = registry_with(json!({
+        "/schemas/ids/1": root([refer("basket", 1), refer("common", 2)]),
+        "/schemas/ids/2": root([refer("common", 2), refer("basket", 1)]),
+        "/subjects/basket/versions/1": {"schema": "message Basket {}", "references": [refer("common", 1)]},
+        "/subjects/common/versions/1": {"schema": "message Discount {}"},
+        "/subjects/common/versions/2": {"schema": "message Discount { optional int32 percent = 1; }"},
+    }));
+    for id in [1, 2] {
+        let Found::Settled(Ok(schema)) = registry.look_up(id).await.unwrap() else { panic!() };
+        assert_eq!(
+            read(&schema, &framed(&[0, 10, 2, 8, 15])),
+            Ok(json!({"value": {"percent": 15}}))
+        );
+    }
+}

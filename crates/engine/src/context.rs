@@ -199,8 +199,7 @@ impl Context {
     ) {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
-        let urgent = urgency == Urgency::NextEpochWaits;
-        self.output(Output::Job(Job { epoch, urgent, setup, work: Box::new(work) }));
+        self.output(Output::Job(Job { epoch, urgency, setup, work: Box::new(work) }));
     }
 }
 
@@ -208,4 +207,6 @@ impl Context {
 pub(crate) enum Urgency {
     NextEpochWaits,
     RunsBeside,
+    /// The job takes tens of MiB, so only a few such may run at a time.
+    TakesTurns,
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Malformed, Payload};
 
 use crate::Setup;
+use crate::context::Urgency;
 use crate::executor::run::Run;
 use crate::executor::slices::{Executed, Slices};
 use crate::guard::{Guard, Unfinished, Unguarded};
@@ -19,7 +20,7 @@ use crate::sequencer::declare::{Declared, Split};
 /// A pure computation: declaring a batch, planning, executing, or writing results.
 pub struct Job {
     pub(crate) epoch: Epoch,
-    pub(crate) urgent: bool,
+    pub(crate) urgency: Urgency,
     pub(crate) setup: Arc<Setup>,
     pub(crate) work: Work,
 }
@@ -72,7 +73,13 @@ impl Finished {
 impl Job {
     /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
     pub fn is_urgent(&self) -> bool {
-        self.urgent
+        self.urgency == Urgency::NextEpochWaits
+    }
+
+    /// Whether it works on an oversized batch, and takes tens of MiB. Every lane may have such a job
+    /// at once, so the shell must run only as many as it has memory for.
+    pub fn is_large(&self) -> bool {
+        self.urgency == Urgency::TakesTurns
     }
 
     /// Does the work.
@@ -92,7 +99,7 @@ impl Job {
             if let Ok(Product::Forwarded(.., run)) = &mut product { run.take() } else { None };
         let sequel = run.map(|run| {
             let work = Box::new(|setup: &Setup, guard: &dyn Guard| run.finish((setup, guard)));
-            Job { epoch, urgent: true, setup, work }
+            Job { epoch, urgency: Urgency::NextEpochWaits, setup, work }
         });
         Some(Finished { epoch, product, sequel })
     }

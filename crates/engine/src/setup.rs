@@ -7,6 +7,7 @@ use ledgerline_api::erased::{TableSchema, table_of};
 use ledgerline_protocol::receipt::Round;
 use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Scan, Settings, Spillable};
 
+use crate::context::Urgency;
 use crate::{KeyFilter, Spill, Threads};
 
 /// What a replica is told once, at its start.
@@ -75,6 +76,33 @@ impl Setup {
     pub(crate) fn spill_if_huge(&self, body: impl Into<Spillable>) -> Spillable {
         let body = body.into();
         if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
+    }
+
+    /// What one batch's events, outcomes, results or emitted records may each take in memory. The
+    /// sequencer aims below that, but it never splits a producer's batch, and cannot foresee results.
+    pub(crate) fn batch_share_bytes(&self) -> usize {
+        self.settings.batch_work_bytes.max(self.layout.limits.bundled_bytes())
+    }
+
+    /// Spills a part of a batch that is over the [batch's share](Self::batch_share_bytes).
+    pub(crate) fn spill_if_over_share(&self, bytes: impl Into<Spillable>) -> Spillable {
+        let bytes = bytes.into();
+        let stays = bytes.len() <= self.batch_share_bytes() || bytes.is_spilled();
+        if stays { bytes } else { self.spill.keep(bytes) }
+    }
+
+    /// A payload of one batch, which is spilled likewise.
+    pub(crate) fn batch_payload(&self, name: Name, body: Vec<u8>) -> Payload {
+        let payload = Payload::new(name, body);
+        Payload { body: self.spill_if_over_share(payload.body), ..payload }
+    }
+
+    /// How to run a job that goes through so many bytes of one batch.
+    pub(crate) fn urgency_for(&self, bytes: usize) -> Urgency {
+        match bytes > self.batch_share_bytes().max(self.layout.limits.results_bytes()) {
+            true => Urgency::TakesTurns,
+            false => Urgency::RunsBeside,
+        }
     }
 
     /// A payload whose digest is taken before its body can be [spilled](Self::spill_if_huge).

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_protocol::Spillable;
+use ledgerline_protocol::{Results, Spillable};
 
 /// Where a shell keeps bytes outside memory.
 pub trait SpillStore: Send + Sync {
@@ -46,5 +46,48 @@ impl Spill {
     /// Whoever goes quickly through many kept bytes says so, piece by piece.
     pub fn note_reading(&self, bytes: usize) {
         self.0.iter().for_each(|store| store.note_reading(bytes));
+    }
+}
+
+/// Results as a job makes them. No more than `room_bytes` of them stay in memory unspilled.
+pub(crate) struct ResultPile<'a> {
+    spill: &'a Spill,
+    room_bytes: usize,
+    pub pieces: Vec<Results>,
+    /// The indexes of the pieces that are not spilled yet, and their size.
+    loose: Vec<usize>,
+    loose_bytes: usize,
+}
+
+impl<'a> ResultPile<'a> {
+    pub fn new(spill: &'a Spill, room_bytes: usize) -> ResultPile<'a> {
+        ResultPile { spill, room_bytes, pieces: Vec::new(), loose: Vec::new(), loose_bytes: 0 }
+    }
+
+    /// Adds a piece that is to be spilled whatever room there is.
+    pub fn push_spilled(&mut self, piece: Results) {
+        self.push(Results { records: self.spill.keep(piece.records), ..piece });
+    }
+
+    /// The loose pieces are spilled together, as each may be too small for a file of its own.
+    pub fn push(&mut self, piece: Results) {
+        if self.spill.0.is_some() && !piece.records.is_spilled() {
+            self.loose.push(self.pieces.len());
+            self.loose_bytes += piece.bytes();
+        }
+        self.pieces.push(piece);
+        if self.loose_bytes <= self.room_bytes {
+            return;
+        }
+        let mut joined = Vec::with_capacity(std::mem::take(&mut self.loose_bytes));
+        for &index in &self.loose {
+            self.pieces[index].records.read(|records| joined.extend_from_slice(records));
+        }
+        let (joined, mut start) = (self.spill.keep(joined), 0);
+        for index in self.loose.drain(..) {
+            let records = &mut self.pieces[index].records;
+            *records = joined.slice(start..start + records.len());
+            start += records.len();
+        }
     }
 }

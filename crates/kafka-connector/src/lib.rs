@@ -163,6 +163,11 @@ impl KafkaLog {
         }
     }
 
+    /// Says that these partitions have had so many results, which only the checkpoints hold.
+    pub fn skip_results(&self, counts: Vec<(ledgerline_protocol::Partition, u64)>) {
+        self.publishing.skip(counts);
+    }
+
     /// As the runtime's `Sink::completed`.
     pub fn completed(&self, checkpoint: Epoch) {
         self.publishing.checkpointed(checkpoint);

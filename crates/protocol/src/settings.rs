@@ -25,7 +25,8 @@ pub struct Settings {
     pub batch_bytes: usize,
     /// About the most keys that a batch declares, judged from the batches before it.
     pub batch_keys: usize,
-    /// About the most bytes of rows and outcomes that a batch comes to, judged likewise.
+    /// About the most bytes of rows and outcomes that a batch comes to, judged likewise. If a batch
+    /// has more of anything all the same, that is spilled.
     pub batch_work_bytes: usize,
     /// Payloads that come before they are needed are dropped, and asked for later, while this many
     /// bytes of them wait. Batches of later epochs likewise wait to be declared.

@@ -65,9 +65,14 @@ impl Spillable {
         check(&self.0[range])
     }
 
+    /// Whether they are in a file, and so take no memory.
+    pub fn is_spilled(&self) -> bool {
+        FILE_COUNT.load(Ordering::Acquire) > 0 && find(&self.0).is_some()
+    }
+
     /// For a reader that may keep them for long: a checked copy if they are spilled, and else themselves.
     pub fn into_memory(self) -> Bytes {
-        if FILE_COUNT.load(Ordering::Acquire) == 0 || find(&self.0).is_none() {
+        if !self.is_spilled() {
             return self.0;
         }
         self.read(Bytes::copy_from_slice)

@@ -115,13 +115,15 @@ pub enum Outcome {
 pub enum Input {
     /// The engine's `LogCommand::Publish`.
     Publish {
-        /// The results, by partition, each starting where its partition's last ended. Those of
-        /// posted events may skip what complete checkpoints hold, and an output's may skip to its
-        /// [`PublishedEnd`](ledgerline_protocol::PublishedEnd).
+        /// The results, by partition, each starting where its partition's last ended. An output's
+        /// may skip to its [`PublishedEnd`](ledgerline_protocol::PublishedEnd).
         results: Vec<Results>,
         /// Whether to publish them without waiting for a sibling.
         leading: bool,
     },
+    /// These partitions have had so many results, which checkpoints hold and the publisher is not
+    /// given. Their next results start there.
+    Skipped(Vec<(Partition, u64)>),
     /// The engine's `LogCommand::PublishedElsewhere`.
     PublishedElsewhere(Vec<Published>),
     /// What the checkpoint store keeps of [`crate::Publisher::marks`]. It may be old or missing.
@@ -329,6 +331,7 @@ pub struct Settings {
     /// About the most bytes in a request.
     pub request_bytes: usize,
     /// New events wait from when this many bytes are unpublished until half as many are.
+    /// Results that checkpoints hold leave memory once they take twice as much.
     pub backlog_bytes: u64,
 }
 

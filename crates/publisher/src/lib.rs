@@ -20,7 +20,8 @@
 //! for as long as the broker is sure to remember it, also by a replica that has started since.
 //!
 //! Ends are also read while idle. A result stays in memory until it is both published and in a
-//! complete checkpoint; after that a lost tail is recalled from the checkpoints.
+//! complete checkpoint; after that a lost tail is recalled from the checkpoints. Unpublished results
+//! are left to the checkpoints too, if their partition has stalled or they take too much memory.
 //!
 //! Each broker has at most one request under way, which carries all of its ready partitions.
 
@@ -44,7 +45,10 @@ pub use io::{
     Settings, Stored,
 };
 pub use ledgerline_protocol::{Mark, Marks, Published, Sequence, TopicOffset};
-use outlet::{Need, Outlet};
+use outlet::{Need, Outlet, RECALL_BYTES};
+
+/// So many partitions may recall results at once, however little memory there is.
+const LEAST_RECALLS: u64 = 4;
 
 /// The publishing side of one node. Times are spans since any fixed moment.
 pub struct Publisher {
@@ -136,6 +140,11 @@ impl Publisher {
                         }
                     }
                 }
+            }
+            Input::Skipped(counts) => {
+                counts
+                    .into_iter()
+                    .for_each(|(partition, count)| self.outlet(partition).skip_to(count));
             }
             Input::PublishedElsewhere(all) => {
                 for published in all {
@@ -314,9 +323,29 @@ impl Publisher {
         }
     }
 
+    /// Recalled results get as much memory as a backlog. Beyond that, partitions take turns.
     fn recall(&mut self, now: Duration) {
-        for (&partition, outlet) in &mut self.outlets {
-            if let Need::Recall { first } = outlet.need(now, &self.settings) {
+        let settings = &self.settings;
+        let mut waiting = Vec::new();
+        for (&partition, outlet) in &self.outlets {
+            if let Need::Recall { first } = outlet.need(now, settings) {
+                waiting.push((outlet.recalled_at, partition, first));
+            }
+        }
+        if waiting.is_empty() {
+            return;
+        }
+        waiting.sort();
+        let room_bytes = settings.backlog_bytes.max(LEAST_RECALLS * RECALL_BYTES);
+        self.outlets.values_mut().for_each(Outlet::free_recalled);
+        if self.outlets.values().map(Outlet::recalled_bytes).sum::<u64>() >= room_bytes {
+            self.outlets.values_mut().for_each(|outlet| outlet.give_way(now, settings));
+        }
+        let mut used_bytes: u64 = self.outlets.values().map(Outlet::recalled_bytes).sum();
+        for (_, partition, first) in waiting {
+            let outlet = self.outlet(partition);
+            if used_bytes < room_bytes || outlet.is_amid_a_recall() {
+                used_bytes += RECALL_BYTES;
                 outlet.recalling();
                 self.outputs.push_back(Output::Recall { partition, first });
             }
@@ -330,15 +359,21 @@ impl Publisher {
         // All partitions count, so that one which stalls during an outage of it changes nothing.
         let room_bytes = self.settings.backlog_bytes / 4;
         let recallable = self.outlets.values().map(|it| it.recallable_bytes(self.checkpointed));
-        let share_bytes = match recallable.sum::<u64>() > room_bytes {
+        let recallable_bytes: u64 = recallable.sum();
+        // A backlog holds back neither posted events, nor other shards, nor a sibling that leads.
+        let is_overrun = recallable_bytes / 2 > self.settings.backlog_bytes;
+        let share_bytes = match recallable_bytes > room_bytes {
             true => room_bytes / self.outlets.len() as u64,
             false => room_bytes,
         };
         for (&partition, outlet) in &mut self.outlets {
             // The clients of posted events do not wait for Kafka, so neither does their memory.
             let is_stalled = partition.is_posted() || outlet.is_stalled(now, &self.settings);
-            let must_spill = is_stalled && outlet.recallable_bytes(self.checkpointed) > share_bytes;
-            outlet.free(self.checkpointed, must_spill);
+            let is_over_share = outlet.recallable_bytes(self.checkpointed) > share_bytes;
+            outlet.free(self.checkpointed, is_stalled && is_over_share);
+            if is_overrun && is_over_share {
+                outlet.shed(self.checkpointed);
+            }
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Bundle, Epoch, Hop, Message, Name, NodeId, Payload, Progress, Spillable,
+    Bundle, Epoch, Hop, Message, Name, NodeId, Payload, Progress, Spillable, Step,
 };
 
 use self::peers::Peers;
@@ -146,11 +146,17 @@ impl Exchange {
             }
             return Ok(());
         }
-        let body = body.filter(|_| name.epoch > context.done);
+        let content = self.seen.get(&name).map(|seen| &seen.content);
+        let is_first = !matches!(content, Some(Content::Arrived(_) | Content::Used));
+        let body = body.filter(|_| name.epoch > context.done && is_first);
         // Faster peers must not fill a slow replica with the later slices and epochs.
         let is_full = self.unused_bytes >= context.settings().ahead_bytes;
         if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
-            let body = body.map(|body| context.setup.spill_if_huge(body));
+            let body = body.map(|body| match name.step {
+                // These are held until every lane's have come.
+                Step::Events | Step::Emit => context.setup.spill_if_over_share(body),
+                _ => context.setup.spill_if_huge(body),
+            });
             let was_wanted = self.wanted.contains_key(&name);
             self.record(from, name, digest, body)?;
             if was_wanted && !self.wanted.contains_key(&name) {

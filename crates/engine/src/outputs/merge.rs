@@ -13,6 +13,7 @@ use super::capture::Write;
 use super::envelope::Envelope;
 use super::parcels::Item;
 use crate::Setup;
+use crate::spill::ResultPile;
 
 pub(crate) struct Merged {
     /// By partition, and then in order. They are not numbered yet.
@@ -82,7 +83,11 @@ struct Records<'a> {
 
 impl<'a> Records<'a> {
     fn new(setup: &'a Setup, epoch: Epoch, calendar: CalendarTime) -> Records<'a> {
-        let (open, open_bytes, full, envelopes, key, value) = Default::default();
+        let (open, open_bytes, envelopes, key, value) = Default::default();
+        let lanes = setup.layout.lanes_of(setup.node.shard).count();
+        let room_bytes = setup.batch_share_bytes().saturating_mul(lanes);
+        let full =
+            ResultPile::new(&setup.spill, room_bytes.min(4 * setup.layout.limits.slice_bytes));
         Records {
             pieces: Pieces { setup, epoch, open, open_bytes, full },
             calendar,
@@ -118,24 +123,20 @@ impl<'a> Records<'a> {
     }
 }
 
-/// Collects records by partition, and spills them whenever they come to a few MiB in all.
+/// Collects records by partition, and closes their pieces whenever they come to a few MiB in all.
 struct Pieces<'a> {
     setup: &'a Setup,
     epoch: Epoch,
     open: BTreeMap<Partition, (u32, Vec<u8>)>,
     open_bytes: usize,
-    full: Vec<Results>,
+    full: ResultPile<'a>,
 }
 
 impl Pieces<'_> {
     #[inline]
     fn add(&mut self, partition: Partition, record: OutputRecord) {
-        let setup = self.setup;
-        if self.open_bytes >= setup.layout.limits.results_bytes() {
-            // An ordinary epoch stays in memory, however busy it is.
-            let so_far: usize = self.full.iter().map(Results::bytes).sum();
-            let is_huge = so_far > 4 * setup.layout.limits.slice_bytes;
-            self.close(|records| if is_huge { setup.spill.keep(records) } else { records.into() });
+        if self.open_bytes >= self.setup.layout.limits.results_bytes() {
+            self.close();
         }
         let (count, records) = self.open.entry(partition).or_default();
         let before = records.len();
@@ -143,19 +144,19 @@ impl Pieces<'_> {
         (*count, self.open_bytes) = (*count + 1, self.open_bytes + records.len() - before);
     }
 
-    fn close(&mut self, keep: impl Fn(Vec<u8>) -> Spillable) {
+    fn close(&mut self) {
         for (partition, (count, mut records)) in std::mem::take(&mut self.open) {
             // They are kept until a checkpoint, and are accounted for by their length.
             records.shrink_to_fit();
-            let records = keep(records);
+            let records = records.into();
             self.full.push(Results { partition, epoch: self.epoch, first: 0, count, records });
         }
         self.open_bytes = 0;
     }
 
     fn finish(mut self) -> Vec<Results> {
-        self.close(Spillable::from);
-        self.full.sort_by_key(|piece| piece.partition);
-        self.full
+        self.close();
+        self.full.pieces.sort_by_key(|piece| piece.partition);
+        self.full.pieces
     }
 }

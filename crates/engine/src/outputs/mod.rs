@@ -30,7 +30,6 @@ use ledgerline_protocol::{
 pub use self::expiring::{ExpiringRows, SortedStore};
 use self::markers::Markers;
 pub(crate) use self::merge::Merged;
-use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::Product;
 use crate::shard::Shard;
@@ -151,7 +150,8 @@ impl Outputs {
         let expiring = self.has_expiring_feed.then(rows);
         // One of the payloads is this shard's own, so the plan has brought the time.
         let Trace { time, calendar, .. } = *shard.context.trace(epoch);
-        shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+        let urgency = shard.context.setup.urgency_for(bodies.iter().map(Spillable::len).sum());
+        shard.context.spawn(epoch, urgency, move |setup| {
             merge::merge(setup, (epoch, time, calendar), &bodies, expiring).map(Product::Merged)
         });
         Ok(())

@@ -121,13 +121,15 @@ impl<'a> Parcels<'a> {
         Ok(())
     }
 
-    /// The body in which a partition's next item goes, with the partition already written.
+    /// The body in which a partition's next item goes, with the partition already written. All
+    /// open bodies together take at most two slices.
     #[inline]
     fn body_for(&mut self, partition: Partition) -> &mut Vec<u8> {
         let layout = &self.setup.layout;
+        let most_bytes = layout.limits.slice_bytes / self.open.len().div_ceil(2);
         let open = self.open.get_mut(&layout.sequencer_of(layout.lane_of(partition)));
         let (name, body) = open.expect("every output that is on has its holders");
-        if body.len() > layout.limits.slice_bytes {
+        if body.len() > most_bytes {
             body.push(1);
             let payload = Payload::new(*name, std::mem::take(body));
             self.full.push(Payload { body: self.setup.spill.keep(payload.body), ..payload });
@@ -147,7 +149,7 @@ impl<'a> Parcels<'a> {
     pub fn finish(mut self) -> Vec<Payload> {
         for (name, mut body) in self.open.into_values() {
             body.push(0);
-            self.full.push(self.setup.payload(name, body));
+            self.full.push(self.setup.batch_payload(name, body));
         }
         self.full
     }

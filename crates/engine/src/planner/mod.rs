@@ -34,8 +34,10 @@ pub(crate) fn plan(
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup)?;
     let is_planned = !conflicts.is_incomplete;
-    let executors = if is_planned { layout.executors().into() } else { 1 };
-    let packing = conflicts.groups().pack(executors, layout, conflicts.planning);
+    let packing = match is_planned {
+        true => conflicts.groups().pack(layout.executors().into(), layout, conflicts.planning),
+        false => Packing::as_one_group(conflicts.transactions()),
+    };
     // Nobody knows beforehand which rows of a scope will be away.
     let forwards_rows = is_planned
         && (conflicts.in_scopes.is_none() || planted!("rows-are-lent-beside-a-scope"))

@@ -16,6 +16,13 @@ pub(crate) struct Packing {
     pub largest_group: u32,
 }
 
+impl Packing {
+    /// For an epoch that is too large to be planned. Finding its groups would take memory in vain.
+    pub fn as_one_group(transactions: usize) -> Packing {
+        Packing { bins: 1, bin_of: vec![0; transactions], largest_group: transactions as u32 }
+    }
+}
+
 impl Groups {
     /// Each transaction starts in a group of its own.
     pub fn new(transactions: usize) -> Groups {

@@ -8,6 +8,7 @@ use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
+use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{
     Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, StreamTopic,
     Ticket,
@@ -20,6 +21,7 @@ use crate::posted::lines::{Lines, Passage};
 use crate::schemas::records::RecordEncoder;
 use crate::sequencer::declare::{Declared, Envelope};
 use crate::sequencer::pass_on;
+use crate::spill::ResultPile;
 use crate::{Setup, StreamCounts};
 
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
@@ -59,26 +61,22 @@ pub(crate) fn answer(
 ) -> Result<Answers, Malformed> {
     let opened: Vec<Vec<_>> =
         outcomes.bodies.iter().map(|all| all.iter().map(Spillable::open).collect()).collect();
-    let mut bodies: Vec<_> = opened.iter().map(|all| (Reader(&[]), all.iter())).collect();
+    let mut bodies: Vec<_> = opened.iter().map(|all| Parts::new(all)).collect();
     let mut body_of = outcomes.body_of.iter();
     let mut next_outcome = || {
         let body = body_of.next().and_then(|&body| bodies.get_mut(usize::from(body)));
-        let (body, later) = body.ok_or(Malformed("a transaction has no outcome"))?;
-        if body.is_empty()
-            && let Some(next) = later.next()
-        {
-            // Long work on earlier bodies may have passed since it was opened.
-            next.check_again();
-            *body = Reader(next);
-        }
-        body.bytes()
+        body.ok_or(Malformed("a transaction has no outcome"))?.reader().bytes()
     };
     let ran = (declared.events(), outcomes.weight as usize);
     let mut answers = Answers { ran, ..Answers::default() };
     let (mut digest, mut names) = (outcomes.writes as u64, (outcomes.writes >> 64) as u64);
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
-    let mut envelopes = Reader(&declared.envelopes);
-    let (mut kept_runs, mut json, mut headers) = (declared.records.iter(), Vec::new(), Vec::new());
+    let all_envelopes = Vec::from_iter(declared.envelopes.iter().map(Spillable::open));
+    let all_runs =
+        Vec::from_iter(declared.records.iter().map(|run| run.as_ref().map(Spillable::open)));
+    let mut envelopes = Parts::new(&all_envelopes);
+    let mut results = ResultPile::new(&setup.spill, setup.batch_share_bytes());
+    let (mut kept_runs, mut json, mut headers) = (all_runs.iter(), Vec::new(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
     let mut parcels = Parcels::new(setup, (epoch, lane), declared.has_older_records);
     let mut encoder = RecordEncoder::new(declared.has_older_records);
@@ -93,12 +91,13 @@ pub(crate) fn answer(
         let (mut first, end) = (first, first + u64::from(count));
         let usual_bytes = if is_posted && publishes { 320 } else { 176 };
         while first < end {
-            let mut records = Vec::with_capacity((end - first) as usize * usual_bytes);
+            let piece_bytes = setup.layout.limits.results_bytes();
+            let expected_bytes = (end - first) as usize * usual_bytes;
+            let mut records =
+                Vec::with_capacity(expected_bytes.min(piece_bytes + piece_bytes / 32));
             let mut count = 0;
-            while first + u64::from(count) < end
-                && records.len() < setup.layout.limits.results_bytes()
-            {
-                let envelope = Envelope::read(&mut envelopes)?;
+            while first + u64::from(count) < end && records.len() < piece_bytes {
+                let envelope = Envelope::read(envelopes.reader())?;
                 let frame = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
                 let (writes, frame) = capture::split(frame)?;
                 let outcome =
@@ -143,19 +142,18 @@ pub(crate) fn answer(
                 }
                 record.write(&mut records);
             }
-            let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
-                true => setup.spill.keep(bytes),
-                false => bytes.into(),
+            let is_unusual = |bytes: usize| bytes > count as usize * USUAL_OUTCOME_BYTES;
+            let keep = |text: Vec<u8>| match is_unusual(text.len()) {
+                true => setup.spill.keep(text),
+                false => setup.spill_if_over_share(text),
             };
             lines.finish(keep, &mut answers.posted);
             if publishes || is_posted {
-                answers.results.push(Results {
-                    partition,
-                    epoch,
-                    first,
-                    count,
-                    records: keep(records),
-                });
+                let piece = Results { partition, epoch, first, count, records: records.into() };
+                match is_unusual(piece.bytes()) {
+                    true => results.push_spilled(piece),
+                    false => results.push(piece),
+                }
             }
             first += u64::from(count);
         }
@@ -173,11 +171,37 @@ pub(crate) fn answer(
         }
         answers.reply(ticket, setup.spill_if_huge(body));
     }
-    opened.iter().flatten().for_each(|body| body.check_again());
-    answers.parcels = parcels.finish();
+    let read = opened.iter().flatten().chain(&all_envelopes).chain(all_runs.iter().flatten());
+    read.for_each(Opened::check_again);
+    (answers.results, answers.parcels) = (results.pieces, parcels.finish());
     let digest = Digest { values: digest, names: Some(names) };
     answers.digest = declared.gets_receipt.then_some(digest);
     Ok(answers)
+}
+
+/// Reads several parts as one. No item spans two of them.
+struct Parts<'a> {
+    current: Reader<'a>,
+    later: std::slice::Iter<'a, Opened>,
+}
+
+impl<'a> Parts<'a> {
+    fn new(parts: &'a [Opened]) -> Parts<'a> {
+        Parts { current: Reader(&[]), later: parts.iter() }
+    }
+
+    /// Where the next item is.
+    #[inline]
+    fn reader(&mut self) -> &mut Reader<'a> {
+        if self.current.is_empty()
+            && let Some(next) = self.later.next()
+        {
+            // Long work on earlier parts may have passed since it was opened.
+            next.check_again();
+            self.current = Reader(next);
+        }
+        &mut self.current
+    }
 }
 
 impl Answers {

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{Epoch, LaneId, LaneState, Malformed, NodeId, Results};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, Malformed, NodeId, Results, Spillable};
 
-use crate::context::{Context, Urgency};
+use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::jobs::Product;
 use crate::planner::plan::Route;
@@ -23,6 +23,9 @@ use crate::sequencer::pages::Pages;
 use crate::sequencer::receipts::ReceiptBook;
 use crate::sequencer::{answer, declare};
 use crate::{Awaited, LogCommand, Stop};
+
+/// About what an event adds to a job's buffers, however small its record is.
+const LEAST_EVENT_BYTES: usize = 128;
 
 pub(crate) struct Batches {
     /// Released answers to posted events, for their lanes to take.
@@ -144,7 +147,8 @@ impl Batches {
             context.note_arrival(epoch, Awaited::Batch(lane, author));
             context.trace(epoch).logged = Some(context.now);
             context.trace(epoch).events += batch.events() as u32;
-            context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
+            let bytes = batch.expanded_bytes() + batch.events() * LEAST_EVENT_BYTES;
+            context.spawn_guarded(epoch, context.setup.urgency_for(bytes), move |setup, guard| {
                 Ok(Product::Declared(lane, declare::declare(setup, &batch, guard)?))
             });
         }
@@ -198,7 +202,9 @@ impl Batches {
                 (declared.clone(), std::mem::take(&mut stay.first_results));
             stay.stage = Stage::Answering;
             let pages = std::mem::take(&mut stay.pages);
-            context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+            let parts = outcomes.bodies.iter().flatten().chain(&declared.envelopes);
+            let urgency = context.setup.urgency_for(parts.map(Spillable::len).sum());
+            context.spawn(epoch, urgency, move |setup| {
                 let mut answers = answer::answer(setup, at, &declared, &first_results, &outcomes)
                     // A body that a bad disk has garbled must not pass for a peer's mistake.
                     .inspect_err(|_| {

@@ -2,7 +2,6 @@
 
 use std::mem::MaybeUninit;
 
-use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime, Serial};
 use ledgerline_protocol::batch::{Batch, Header, Run, Scratch};
@@ -10,7 +9,9 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::schemas::Schema;
 use ledgerline_protocol::source::{ChunkBuilder, Record};
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
+use ledgerline_protocol::{
+    Epoch, ExecutorId, LaneId, Name, Partition, Payload, Spillable, Step, Ticket,
+};
 
 use crate::Setup;
 use crate::executor::scoped::search;
@@ -34,12 +35,12 @@ pub(crate) struct Declared {
     /// and for each transaction a count and that many [`Key`]s.
     pub for_planner: Payload,
     /// What an executor needs to run them all: each [`Transaction`].
-    pub for_executor: Bytes,
+    pub for_executor: Spillable,
     /// How many keys the events declare in all.
     pub event_keys: usize,
     /// What those keys take in memory, with what the events grew by in being packed.
     pub event_bytes: usize,
-    /// The size of the batch's record.
+    /// As [`Batch::expanded_bytes`].
     pub batch_bytes: usize,
     /// Whether its results go to topics, in Kafka or in the ledger itself.
     pub(crate) publishes: bool,
@@ -47,11 +48,11 @@ pub(crate) struct Declared {
     /// As [`Batch::has_older_records`].
     pub(crate) has_older_records: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
-    /// An [`Envelope`] for each event.
-    pub(crate) envelopes: Vec<u8>,
+    /// An [`Envelope`] for each event, in parts of a few MiB.
+    pub(crate) envelopes: Vec<Spillable>,
     pub(crate) reads: Vec<Ticket>,
     /// The records of each run, if its answers need them.
-    pub(crate) records: Vec<Option<Bytes>>,
+    pub(crate) records: Vec<Option<Spillable>>,
     /// How many posted events each piece has.
     pub(crate) pieces: Vec<u16>,
 }
@@ -64,16 +65,22 @@ pub(crate) struct Split {
 }
 
 impl Declared {
-    pub fn split(&self, (epoch, lane): (Epoch, LaneId), route: &Route) -> Result<Split, Malformed> {
+    pub fn split(
+        &self,
+        setup: &Setup,
+        (epoch, lane): (Epoch, LaneId),
+        route: &Route,
+    ) -> Result<Split, Malformed> {
         let name =
             |to: &ExecutorId| Name { epoch, slice: 0, step: Step::Events, from: lane.0, to: to.0 };
+        let all = self.for_executor.open();
         if let [only] = &route.executors[..] {
-            let payloads = vec![Payload::new(name(only), self.for_executor.clone())];
+            let payloads = vec![Payload::new(name(only), bytes::Bytes::clone(&all))];
+            all.check_again();
             return Ok(Split { payloads, executor_of: vec![0; self.count] });
         }
         // Payloads are charged only for their length, so each gets no more room than it needs.
-        let (mut transactions, mut routed) =
-            (Reader(&self.for_executor), Reader(&route.executor_of));
+        let (mut transactions, mut routed) = (Reader(&all), Reader(&route.executor_of));
         let (mut parts, mut executor_of) = (vec![Vec::new(); route.executors.len()], Vec::new());
         for _ in 0..self.count {
             let (executor, start): (u16, _) = (routed.number()?, transactions.0);
@@ -88,8 +95,10 @@ impl Declared {
             .executors
             .iter()
             .zip(parts)
-            .map(|(to, part)| Payload::new(name(to), part.concat()));
-        Ok(Split { payloads: payloads.collect(), executor_of })
+            .map(|(to, part)| setup.batch_payload(name(to), part.concat()));
+        let payloads = payloads.collect();
+        all.check_again();
+        Ok(Split { payloads, executor_of })
     }
 
     pub fn events(&self) -> usize {
@@ -124,7 +133,7 @@ impl<'a> Envelope<'a> {
 }
 
 pub(crate) fn declare(
-    Setup { application, layout, ledger, settings, .. }: &Setup,
+    setup @ Setup { application, layout, ledger, settings, .. }: &Setup,
     batch: &Batch,
     guard: &dyn Guard,
 ) -> Result<Declared, Unfinished> {
@@ -148,7 +157,7 @@ pub(crate) fn declare(
     let keys_start = out.keys.len();
     out.declaration.digests_rejections = batch.digests_rejections;
     out.declaration.rules = batch.rules;
-    let (mut scratch, mut records) = (Scratch::default(), Vec::new());
+    let (mut scratch, mut records, mut envelopes) = (Scratch::default(), Vec::new(), Vec::new());
     let mut decoder = EventDecoder::new(batch);
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
@@ -172,10 +181,16 @@ pub(crate) fn declare(
                 }
                 Err(rejection) => out.add_undecodable(it.offset, &rejection),
             }
+            // An id or a rejection can be hundreds of times as large as its record.
+            if out.envelopes.len() > layout.limits.results_bytes() {
+                envelopes.push(setup.spill.keep(out.envelopes.to_vec()));
+                out.envelopes.clear();
+            }
             Ok::<(), Unfinished>(())
         })?;
         records.push(
-            copy.map(|it| it.into_records().1).or_else(|| is_posted.then(|| run.records.clone())),
+            copy.map(|copy| setup.spill_if_over_share(copy.into_records().1))
+                .or_else(|| is_posted.then(|| run.records.clone().into())),
         );
     }
     let reads = batch.reads.iter().filter(|read| read.scan.is_none() || read.is_search);
@@ -198,21 +213,27 @@ pub(crate) fn declare(
     out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
     // Payloads may be kept until the next checkpoint, and are charged only for their length. They are
     // copied, because the allocator shrinks a large buffer by splitting the huge pages under it.
-    let (keys, transactions) = (out.keys.to_vec(), out.transactions.to_vec());
+    // Only an oversized one is shrunk, as there may be no room for a copy.
+    let keep = |bytes: Vec<u8>| match bytes.len() > layout.limits.slice_bytes {
+        true => bytes.into_boxed_slice().into_vec(),
+        false => bytes.to_vec(),
+    };
+    let (keys, for_executor) = (keep(out.keys), setup.spill_if_over_share(keep(out.transactions)));
+    envelopes.push(setup.spill_if_over_share(out.envelopes));
     let (from, to) = (lane.0, layout.planner_of(epoch).0);
     let for_planner = Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, keys);
     Ok(Declared {
         count: out.count,
         for_planner,
-        for_executor: transactions.into(),
+        for_executor,
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
-        batch_bytes: batch.bytes,
+        batch_bytes: batch.expanded_bytes(),
         gets_receipt: batch.gets_receipt(),
         has_older_records: batch.has_older_records,
         publishes: settings.publishes || batch.topics.is_some(),
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
-        envelopes: out.envelopes,
+        envelopes,
         reads: reads.map(|read| read.ticket).collect(),
         records,
         pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),

@@ -7,7 +7,7 @@ use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Spillable, Step};
 
 use crate::Stop;
-use crate::context::{Context, Urgency};
+use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
 use crate::executor::slices::Trailer;
 use crate::jobs::Product;
@@ -42,13 +42,15 @@ impl Dispatch {
         context: &mut Context,
     ) -> Result<(), Stop> {
         // A small batch is split in less time than it takes to wake a thread for that.
-        let is_small = declared.count < context.layout().events_per_executor as usize;
+        let bytes = declared.for_executor.len();
+        let is_small = declared.count < context.layout().events_per_executor as usize
+            && bytes <= context.setup.batch_share_bytes();
         if is_small || route.executors.len() == 1 {
-            return self.send(at, declared.split(at, &route)?, exchange, context);
+            return self.send(at, declared.split(&context.setup, at, &route)?, exchange, context);
         }
         let declared = declared.clone();
-        context.spawn(epoch, Urgency::RunsBeside, move |_| {
-            Ok(Product::Split(lane, declared.split(at, &route)?))
+        context.spawn(epoch, context.setup.urgency_for(bytes), move |setup| {
+            Ok(Product::Split(lane, declared.split(setup, at, &route)?))
         });
         Ok(())
     }
@@ -77,7 +79,8 @@ impl Dispatch {
                 let Trailer { weight, writes, has_more } = Trailer::take(&mut body)?;
                 self.weight = self.weight.saturating_add(weight);
                 self.writes = self.writes.wrapping_add(writes);
-                if has_more || body.len() > self.executor_of.len() * USUAL_OUTCOME_BYTES {
+                let usual_bytes = self.executor_of.len() * USUAL_OUTCOME_BYTES;
+                if has_more || body.len() > usual_bytes.min(context.setup.batch_share_bytes()) {
                     body = context.setup.spill.keep(body);
                 }
                 awaited.bodies.push(body);

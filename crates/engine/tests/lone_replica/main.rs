@@ -7,6 +7,7 @@ mod put_off;
 mod records;
 mod scouts;
 mod slow_epochs;
+mod spills;
 mod state_syncs;
 mod successors;
 
@@ -112,6 +113,7 @@ struct Bench {
     /// That of its next batch.
     time: LedgerTime,
     done: Vec<Trace>,
+    published: Vec<ledgerline_protocol::Results>,
 }
 
 impl Bench {
@@ -148,6 +150,7 @@ impl Bench {
             logs_old_batches: false,
             time: LedgerTime::START,
             done: Vec::new(),
+            published: Vec::new(),
         }
     }
 
@@ -214,6 +217,9 @@ impl Bench {
                     Output::Log(LogCommand::Append { lane, batch }) if Receipts::are_in(&batch) => {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
+                    }
+                    Output::Log(LogCommand::Publish { results, .. }) => {
+                        self.published.extend(results)
                     }
                     Output::Done(trace) => self.done.push(trace),
                     Output::Stop(stop) => panic!("{stop}"),

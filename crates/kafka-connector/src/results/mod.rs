@@ -112,6 +112,11 @@ impl Publishing {
         self.send(Input::Publish { results, leading });
     }
 
+    /// Says that these partitions have had so many results, which only the checkpoints hold.
+    pub fn skip(&self, counts: Vec<(Partition, u64)>) {
+        self.send(Input::Skipped(counts));
+    }
+
     /// Takes note of what a sibling saw published.
     pub fn published_elsewhere(&self, published: Vec<ledgerline_publisher::Published>) {
         self.send(Input::PublishedElsewhere(published));
@@ -238,6 +243,10 @@ impl Shell {
         if let Input::Publish { results, .. } = &mut input {
             self.pass_over(results.iter().map(|it| (it.partition, it.end())));
             results.retain(|it| self.topics.layout.publishes(it.partition));
+        }
+        if let Input::Skipped(counts) = &mut input {
+            self.pass_over(counts.iter().copied());
+            counts.retain(|(partition, _)| self.topics.layout.publishes(*partition));
         }
         if let Input::Recalled(partition, results) = &input {
             self.recalled_epochs.extend(results.last().map(|last| (*partition, last.epoch)));

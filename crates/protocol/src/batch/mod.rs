@@ -199,6 +199,13 @@ impl Batch {
         self.topics.as_ref().map_or(&[], |section| &section.produced)
     }
 
+    /// The size of its record, with its producers' batches decompressed.
+    pub fn expanded_bytes(&self) -> usize {
+        let growth =
+            |copy: &Produced| (copy.expanded_bytes as usize).saturating_sub(copy.bytes.len());
+        self.bytes + self.produced().iter().map(growth).sum::<usize>()
+    }
+
     /// Whether it gets a receipt. That shows in its record alone, also if all its events are repeats.
     pub fn gets_receipt(&self) -> bool {
         self.events() + self.reads.len() + self.produced().len() > 0

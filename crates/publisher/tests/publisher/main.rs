@@ -2,6 +2,7 @@
 
 mod counting;
 mod keeping;
+mod memory;
 mod slow;
 mod stuck;
 mod writing;

@@ -75,6 +75,7 @@ pub(crate) struct Shell {
 /// The threads for a replica's jobs and fetches.
 pub(crate) struct Workers {
     urgent_jobs: Pool<Job>,
+    large_jobs: Pool<Job>,
     other_jobs: Pool<Job>,
     reads: Pool<StoreRead>,
     sentry: Arc<Sentry>,
@@ -119,6 +120,7 @@ impl Workers {
         };
         Ok(Workers {
             urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
+            large_jobs: Pool::start("large-job", cores.min(executors), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
             reads: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
@@ -360,6 +362,7 @@ impl Shell {
                 }
             }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
+            Output::Job(job) if job.is_large() => self.workers.large_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => {
                 // An executor that waits for a round must not wait for later epochs' prefetches too.

@@ -5,7 +5,6 @@
 //! delays neither a node's start nor its answers to HTTP clients, unless a lane has just resumed and
 //! must be checked against the results there.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, anyhow};
@@ -16,7 +15,7 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
-use ledgerline_engine::{Input, LogCommand};
+use ledgerline_engine::LogCommand;
 use ledgerline_kafka_connector::KafkaLog;
 use ledgerline_protocol::{
     Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Results, ShardId,
@@ -29,6 +28,7 @@ use ledgerline_support::{
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::early::Early;
 use super::kafka_reach::{self, KafkaReach};
 use super::order::OrderLog;
 use super::{Log, Order, Sink, Sources};
@@ -80,17 +80,6 @@ struct Kafka {
     started: OnceLock<KafkaLog>,
     early: Mutex<Early>,
     reach: KafkaReach,
-    /// The sources wait once this much of their results does.
-    backlog_bytes: u64,
-    inputs: Inputs,
-}
-
-/// Commands that the replica gave before Kafka was reachable.
-#[derive(Default)]
-struct Early {
-    commands: Vec<LogCommand>,
-    results_bytes: u64,
-    completed: Option<Epoch>,
 }
 
 /// Starts one replica's use of the log servers, and of Kafka if the cluster has it.
@@ -100,10 +89,8 @@ pub(crate) async fn start(setup: Setup) -> Result<Log> {
     let kafka = setup.config.kafka.clone().map(|config| {
         let kafka = Arc::new(Kafka {
             started: OnceLock::new(),
-            early: Mutex::default(),
+            early: Mutex::new(Early::new(setup.budget.publisher().backlog_bytes)),
             reach: KafkaReach::default(),
-            backlog_bytes: setup.budget.publisher().backlog_bytes,
-            inputs: setup.inputs.clone(),
         });
         let (compared, bulletins) = (Arc::downgrade(&kafka), setup.bulletins.clone());
         tasks.spawn(async move {
@@ -148,61 +135,19 @@ pub(crate) async fn start(setup: Setup) -> Result<Log> {
 impl Kafka {
     fn hand_over_to(&self, log: KafkaLog) {
         let mut early = self.early.lock();
-        // From here on the publisher says whether there is a backlog, and it starts without one.
-        if early.results_bytes > self.backlog_bytes {
-            self.inputs.send(Input::Backlog(false));
-        }
-        early.commands.drain(..).for_each(|command| log.handle(command));
-        early.completed.into_iter().for_each(|checkpoint| log.completed(checkpoint));
+        let Early { skipped, commands, completed, .. } = std::mem::take(&mut *early);
+        log.skip_results(skipped.into_iter().collect());
+        commands.into_iter().for_each(|command| log.handle(command));
+        completed.into_iter().for_each(|checkpoint| log.completed(checkpoint));
         let _ = self.started.set(log);
     }
 
     fn handle(&self, command: LogCommand) {
         let mut early = self.early.lock();
-        if let Some(log) = self.started.get() {
-            return log.handle(command);
+        match self.started.get() {
+            Some(log) => log.handle(command),
+            None => early.push(command),
         }
-        match &command {
-            LogCommand::Publish { results, .. } => {
-                let of_sources = results.iter().filter(|results| !results.partition.is_posted());
-                early.results_bytes += of_sources.map(Results::bytes).sum::<usize>() as u64;
-                if early.results_bytes > self.backlog_bytes {
-                    self.inputs.send(Input::Backlog(true));
-                }
-            }
-            // While a sibling can reach Kafka, the replica keeps issuing these commands. Keep only
-            // the newest for each partition, so that the queue stays bounded.
-            LogCommand::Follow { partition, .. } | LogCommand::Pause(partition) => {
-                let follows = matches!(command, LogCommand::Follow { .. });
-                early.commands.retain(|earlier| match earlier {
-                    LogCommand::Follow { partition: same, .. } => same != partition || !follows,
-                    LogCommand::Pause(same) => same != partition,
-                    _ => true,
-                });
-            }
-            LogCommand::PublishedElsewhere(_) => return,
-            _ => {}
-        }
-        early.commands.push(command);
-    }
-}
-
-impl Early {
-    /// Drops the posted events' results that the publisher can recall from the checkpoint. Each
-    /// partition's newest stay, as they tell the publisher how many there are.
-    fn note_completed(&mut self, checkpoint: Epoch) {
-        self.completed = Some(checkpoint);
-        let mut has_newer = BTreeSet::new();
-        for command in self.commands.iter_mut().rev() {
-            let LogCommand::Publish { results, .. } = command else { continue };
-            results.reverse();
-            results.retain(|it| {
-                has_newer.insert(it.partition) || !it.partition.is_posted() || it.epoch > checkpoint
-            });
-            results.reverse();
-        }
-        self.commands
-            .retain(|it| !matches!(it, LogCommand::Publish { results, .. } if results.is_empty()));
     }
 }
 

@@ -7,6 +7,7 @@
 //! of their methods may block.
 
 pub mod cluster;
+mod early;
 pub mod embedded;
 mod kafka_reach;
 pub mod order;

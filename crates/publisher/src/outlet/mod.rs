@@ -1,11 +1,14 @@
 //! One results partition: the results in hand, and what is known about its end.
 
+mod memory;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, OutputKind, Partition, Results};
+use ledgerline_protocol::{OutputKind, Partition, Results};
 
+pub(crate) use self::memory::RECALL_BYTES;
 use crate::io::{Batch, Broker, Doubt, End, Hold, Leader, Look, Settings};
 use crate::survey::{Finding, Survey};
 use crate::{Mark, Marks, Published};
@@ -51,6 +54,8 @@ pub(crate) struct Outlet {
     /// Older ones, back from a checkpoint.
     recalled: Vec<Results>,
     recalling: bool,
+    /// When its last recall was answered.
+    pub recalled_at: Duration,
     /// The count of a result that could not be recalled, and never can be.
     collected: Option<u64>,
     /// Whether unpublished results wait in checkpoints, and not in memory. That keeps one
@@ -136,9 +141,8 @@ impl Outlet {
     }
 
     pub fn keep(&mut self, results: Results, leading: bool, now: Duration) {
-        if results.partition.output != OutputKind::Results && results.first > self.made {
-            self.kept.clear();
-            self.made = results.first;
+        if results.partition.output != OutputKind::Results {
+            self.skip_to(results.first);
         }
         assert_eq!(results.first, self.made, "results of {:?} have a gap", results.partition);
         let bytes_before = self.made_bytes;
@@ -383,7 +387,7 @@ impl Outlet {
     }
 
     pub fn recalled(&mut self, results: Vec<Results>, now: Duration, settings: &Settings) {
-        self.recalling = false;
+        (self.recalling, self.recalled_at) = (false, now);
         // A stuck batch must be repeated whole, which may take several recalls.
         let lacked = self.end.and_then(|end| self.first_lacking(end));
         let is_next = results.first().is_some_and(|it| Some(it.first) == lacked)
@@ -504,46 +508,6 @@ impl Outlet {
             }
         }
         batch
-    }
-
-    /// Whether results have waited for long with none published, whatever the reason is, or may have to.
-    pub fn is_stalled(&mut self, now: Duration, settings: &Settings) -> bool {
-        let published = self.published();
-        self.stalled.take_if(|(count, _)| *count != published);
-        let has_waited = published < self.made
-            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after;
-        has_waited || self.is_counting
-    }
-
-    /// Lets go of results that could be recalled, if they are published or must wait for long.
-    pub fn free(&mut self, checkpointed: Epoch, must_spill: bool) {
-        let published = self.published();
-        let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
-        self.spilling &= self.end.is_none() || published < oldest;
-        self.spilling |= must_spill;
-        let limit = if self.spilling { u64::MAX } else { published };
-        let is_safe =
-            |kept: &mut Kept| kept.results.epoch <= checkpointed && kept.results.end() <= limit;
-        while self.kept.pop_front_if(is_safe).is_some() {}
-        if self.recalled.last().is_some_and(|last| last.end() <= published) {
-            self.recalled = Vec::new();
-        }
-    }
-
-    /// The bytes that only publishing can free. The engine bounds those that a checkpoint frees.
-    pub fn unpublished_bytes(&self) -> u64 {
-        if self.spilling { 0 } else { self.bytes_after(|it| it.end() <= self.published()) }
-    }
-
-    /// The bytes that spilling would free now. They do not grow while the checkpoint store is down.
-    pub fn recallable_bytes(&self, checkpointed: Epoch) -> u64 {
-        self.unpublished_bytes().saturating_sub(self.bytes_after(|it| it.epoch <= checkpointed))
-    }
-
-    /// The bytes of the kept results that follow the earlier ones.
-    fn bytes_after(&self, is_earlier: impl Fn(&Results) -> bool) -> u64 {
-        let index = self.kept.partition_point(|kept| is_earlier(&kept.results));
-        self.kept.get(index).map_or(0, |kept| self.made_bytes - kept.bytes_before)
     }
 
     pub fn marks(&self) -> Option<Marks> {

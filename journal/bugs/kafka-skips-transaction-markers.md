@@ -19,3 +19,6 @@ The comparison of our batch reader with Java's found that, and still runs on 4.4
 [Reading those frames was tried](early-zstandard-holds-a-partition.md), and is worse than the hold.
 
 **The attack.** The first trial passes on the merged code. A folder of the earlier release starts on mended 4.4, and keeps its records through a broker's empty disk.
+
+**The mend.** A mended 4.4 now waits for the leader of a partition that exists, as 4.2 does. The test is `mended_kafka_4_4_skips_no_marker`, and the unchanged `marker_skipped_while_no_node_runs` ran no aborted event.
+That script now runs an unmended 4.4, for which [no reader can tell](aborted-events-ran-on-users-brokers.md). The nodes still hold transactions on every 4.3 and newer, since an earlier mend announces itself alike.

@@ -12,3 +12,8 @@ The independent check's producers keep librdkafka's default, so they can meet th
 and Ledgerline's own publishers after a lost tail. A reader could only raise an alert, since the event's bytes never reached Kafka.
 
 **The test.** The expected failure `librdkafka_loses_its_first_batch`. With the argument `one`, it uses our setting and passes.
+
+**The mend.** A mended Kafka 4 now answers such a batch with `NOT_ENOUGH_REPLICAS`, and librdkafka starts again from its oldest. Only a client that introduces itself as librdkafka gets that answer, so the ledger's publishers do not.
+A producer that the broker has forgotten keeps coming back with the same batch, and is let in after three refusals and 3 s. That delay is the cost. Only a client whose thread stalls for as long, in the race of
+[the next bug](librdkafka-repeats-events.md), could still lose a batch. The test is `librdkafka_is_asked_for_an_early_batch_again_until_it_plainly_has_no_earlier_one`.
+The unchanged script then lost nothing. It now runs an unmended broker, where the event's bytes never reach anything of ours.

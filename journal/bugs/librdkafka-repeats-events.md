@@ -16,3 +16,6 @@ librdkafka skipped a sequence twice, failed those two transactions, and repeated
 
 **The attack.** The load retries one event in a thousand on purpose, byte for byte. The new test took such a retry for librdkafka's repeat if a new epoch began between the two, and would then have failed.
 It now also requires the two batches' timestamps to overlap, and pairs each repeat with one original. That was found by reading, as no run began a new epoch on demand.
+
+**The mend.** The new epoch begins only because the broker says "out of order". [The mend of the first batch](librdkafka-loses-its-first-batch.md) asks for any early batch again, so a mended Kafka 4 gives no cause for it.
+`librdkafka_repeats_with_one_in_flight` now runs unmended brokers, and its control mended ones. With those that are not mended, or after a delivery timeout, both copies are acknowledged records. A reader that dropped one could drop an event that was sent twice on purpose.

@@ -8,11 +8,14 @@ since a producer that repeats a lost tail leaves the same log as this damage doe
 **The fix.** A source that is fsynced loses no tail unless Kafka has broken its promise, so there that likeness need not be spared. The partition is held as `source_damaged` if the newest batch of the trail is still at its offset,
 with its checksum, and the leader would send the reader back before it. Going back would run that batch again, whatever the cause. Without a trail, any batch at the last offset that was read holds it. A healthy copy ends the hold.
 
-**What it costs.** If a synced source really loses its tail, and the last batch is sent again to the very same offset, the partition is held, until the nodes are run with `allow_event_loss_on_power_cut` for a moment or the topic is replaced. The same goes for any lost tail that has been refilled before a node looks,
-in a partition that has had no record since the upgrade, or since a start from the earlier release's export.
+**What it costs.** If a synced source really loses its tail, and the last batch is sent again to the very same offset, the partition is held, until the topic is replaced. The same goes for any lost tail that has been refilled before a node looks,
+in a partition that has had no record since the upgrade, or since a start from the earlier release's export. Running the nodes with `allow_event_loss_on_power_cut` for a moment ends that hold.
 
-**What is left.** With `allow_event_loss_on_power_cut`, a lost tail and its producer's retries are what the ledger was told to go on after. They leave the same bytes and the same answers from the leader as the damage,
-so no rule can hold the one and not the other. The expected failure `two_damaged_leader_epochs_repeat_events` now uses such a source.
+**Sources that may lose their tail.** With `allow_event_loss_on_power_cut`, a lost tail and its producer's retries leave the same log as the damage, so at first neither was held. But they need not be told apart: in both, going back runs a batch twice.
+Such a source is now held too, if its trail knows the batch. `two_damaged_leader_epochs_repeat_events` showed that, and the test is `nor_do_they_run_again_in_a_source_that_may_lose_its_tail`.
+The cost is a hold, until the topic is replaced, after a power cut that takes several batches of which the last is sent again to its very offset. Reading on behind it was rejected, as the batches before it may be new.
+
+**What is left.** In such a source, a position of the earliest builds has no trail. Holding it would hold every refilled tail, and leave no way out.
 
 **The test.** `the_last_batches_do_not_run_again_though_all_of_them_claim_a_later_leader_epoch` in `believed_epochs.rs`, which failed without the fix.
 

@@ -86,13 +86,13 @@ class Ledger(Rig):
         self.start_kafka("controller", "broker0")
         eventually(lambda: ask(0, 3, 1, struct.pack(">i", 0))[:4] == struct.pack(">i", 1), "the broker serves")
 
-    def begin(self, brokers, topics=None, kafka="", shards=(0,)):
+    def begin(self, brokers, topics=None, kafka="", shards=(0,), version="4.2"):
         """Starts all but the nodes. `kafka` continues the section [kafka].
 
         `topics` gives the broker, the number of partitions and the settings of those that are created first.
         """
         self.brokers = brokers
-        self.start_kafka("controller", *[f"broker{n}" for n in range(brokers)])
+        self.start_kafka("controller", *[f"broker{n}" for n in range(brokers)], version=version)
         for name, (broker, partitions, settings) in (topics or {}).items():
             places = struct.pack(">i", partitions) + b"".join(
                 struct.pack(">iii", n, 1, broker) for n in range(partitions)

@@ -1,5 +1,6 @@
 """A broker refuses a producer's first batch, as one does that is about to lead, and takes the second, which was already in flight.
-librdkafka then reports both as delivered. With `one`, it has our setting `max.in.flight=1`, and loses nothing."""
+librdkafka then reports both as delivered. With `one`, it has our setting `max.in.flight=1`, and loses nothing.
+The control's broker is mended."""
 
 import re
 import socket
@@ -9,7 +10,7 @@ import sys
 import threading
 
 from brokers import Ledger, produce
-from rig import PORT, batch, call, need, transfer, until
+from rig import IS_CONTROL, PORT, batch, call, need, transfer, until
 
 BROKER, PROXY, IN_FLIGHT = PORT + 80, PORT + 70, 1 if "one" in sys.argv else 5
 has_sent_more = threading.Event()
@@ -88,7 +89,7 @@ def loses_an_event(rig, number):
 
 
 with Ledger() as rig:
-    rig.begin(1)
+    rig.begin(1, version="4.2" if IS_CONTROL else "4.2-unmended")
     rig.start("node0")
     produce(0, batch([transfer("before", 1, 2, 1)]))
     threading.Thread(target=serve, args=[socket.create_server(("127.0.0.1", PROXY))], daemon=True).start()

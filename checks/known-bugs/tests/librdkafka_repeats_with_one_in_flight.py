@@ -2,17 +2,19 @@
 
 Three brokers keep swapping their leaderships. One of the producer's threads is held up for 0.1 s, as on a busy machine,
 between counting a refused batch as no longer in flight and queuing it again. Only the C interface logs on that thread.
+The control's brokers are mended.
 """
 
 import ctypes
 import importlib
 import itertools
+import os
 import struct
 import threading
 import time
 
 from native import consume
-from rig import PATIENCE_S, PORT, need, verdict
+from rig import IS_CONTROL, PATIENCE_S, PORT, need, verdict
 from triple import Triple, ask
 
 PARTITIONS, TOPIC = 24, b"transfers"
@@ -88,6 +90,7 @@ def send_all():
     return sent
 
 
+os.environ["LEDGERLINE_KAFKA"] = "4.2" if IS_CONTROL else "4.2-unmended"
 with Triple() as rig:
     rig.begin()
     threading.Thread(target=swap_leaders, daemon=True).start()

@@ -144,10 +144,11 @@ impl Landmarks {
         // The newest landmark may lie beyond the position.
         let newest = trail.last().map_or(-1, |newest| newest.1);
         let (partition, last) = ((name, self.topics.id(&name.topic)), newest.max(offset - 1));
-        // A producer that repeats a lost tail leaves such a batch too, but a synced source loses none.
+        // Going back would run that batch again. With no trail to know it by, any batch may be that
+        // one, unless the source is expected to lose its tail.
         let may_be_read = |it: Landmark| {
             let is_same = |read: &(_, _, _)| (read.1, read.2) == (it.offset, it.checksum);
-            self.is_synced && trail.last().is_none_or(|read| end < read.1 && is_same(read))
+            trail.last().map_or(self.is_synced, |read| end < read.1 && is_same(read))
         };
         let leader = self.leader_of(name).await?;
         leader.may_have_kept(partition, (leader_epoch, last), newest >= end, may_be_read).await

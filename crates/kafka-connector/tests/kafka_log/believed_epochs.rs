@@ -165,6 +165,16 @@ async fn the_last_batches_do_not_run_again_though_all_of_them_claim_a_later_lead
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_they_run_again_in_a_source_that_may_lose_its_tail() {
+    let mut source = Source::new().await;
+    source.ledger.config.allow_event_loss_on_power_cut = true;
+    let mut batches = source.damaged();
+    batches[3][FORMAT_AT - 1] = batches[4][FORMAT_AT - 1];
+    source.crash_with(&batches);
+    source.assert_held_from(source.after_f).await;
+}
+
 /// The reader has long trusted its connection when it hears what its sibling has read elsewhere.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_is_overtaken_does_not_go_back_for_a_batch_with_a_damaged_leader_epoch() {

@@ -72,10 +72,9 @@ impl Node {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless_that_is_accepted()
-{
-    let mut ledger = Ledger::apart(TestCluster::builder().brokers(2).version("4.4").start()).await;
+/// One transaction is aborted while its partition has no leader, and the next is committed.
+async fn abort_without_a_leader(version: &'static str) -> Ledger {
+    let ledger = Ledger::apart(TestCluster::builder().brokers(2).version(version).start()).await;
     ledger.send(0, &["before"]);
     let producer = ledger.open_transaction();
     producer.send(0, &["aborted"]);
@@ -85,7 +84,21 @@ async fn an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless
     producer.inner.begin_transaction().unwrap();
     producer.send(0, &["committed"]);
     producer.inner.commit_transaction(PATIENCE).unwrap();
+    ledger
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn mended_kafka_4_4_skips_no_marker() {
+    let mut ledger = abort_without_a_leader("4.4").await;
+    ledger.config.allow_event_loss_by_skipped_markers = true;
+    let node = ledger.reader(START).await;
+    assert_eq!(node.values_until(&mut { START }, "committed"), ["before", "committed"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless_that_is_accepted()
+{
+    let mut ledger = abort_without_a_leader("4.4-unmended").await;
     let (node, mut at) = (ledger.reader(START).await, START);
     assert_eq!(node.values_until(&mut at, "before"), ["before"]);
     node.assert_held(&["offset 1", "Kafka 4.3 or newer", "allow_event_loss_by_skipped_markers"]);

@@ -1,6 +1,7 @@
 //! The client against real brokers, with librdkafka as the other party.
 
 mod bad_disks;
+mod early_batches;
 mod faults;
 #[path = "../forgery/mod.rs"]
 mod forgery;

@@ -41,9 +41,12 @@ public class Mend {
             Path raft = knownJar(libs, "kafka-raft-[\\d.]+\\.jar");
             Path controller = knownJar(libs, "kafka-metadata-[\\d.]+\\.jar");
             compileAdditions();
-            mendElections(controller.getFileName().toString().contains("-4.2."));
+            boolean isKafka42 = controller.getFileName().toString().contains("-4.2.");
+            mendElections(isKafka42);
             mendVotes();
             mendOpening();
+            mendEarlyBatches();
+            if (!isKafka42) mendMarkers();
             copyWith("org/apache/kafka/controller", controller, out);
             copyWith("org/apache/kafka/raft", raft, out);
         }
@@ -81,7 +84,7 @@ public class Mend {
         var compiler = ToolProvider.getSystemJavaCompiler();
         // `--release` needs a file that a runtime without the development kit may lack.
         String[] arguments = {"-proc:none", "-Xlint:-options", "-source", "17", "-target", "17", "-d", CLASSES.toString(),
-            "LogReporter.java", "BestLogElection.java", "EmptyVoter.java", "Opening.java"};
+            "LogReporter.java", "BestLogElection.java", "EmptyVoter.java", "Opening.java", "EarlyBatches.java"};
         if (compiler.run(null, null, null, arguments) != 0) refuse("the additions to Kafka do not compile");
         POOL.appendClassPath(CLASSES.toString());
     }
@@ -130,6 +133,30 @@ public class Mend {
         broker.getDeclaredMethod("startup").instrument(replacing("enableRequestProcessing",
             "{ kafka.server.Opening.awaitLeaderships(this); $_ = $proceed($$); }"));
         broker.writeFile(CLASSES.toString());
+    }
+
+    static void mendEarlyBatches() throws Exception {
+        CtClass apis = POOL.get("kafka.server.KafkaApis"), partition = POOL.get("kafka.cluster.Partition");
+        apis.defrost();
+        partition.defrost();
+        var produce = apis.getDeclaredMethod("handleProduceRequest");
+        produce.insertBefore("kafka.server.EarlyBatches.serve($1.context().clientInformation.softwareName());");
+        produce.insertAfter("kafka.server.EarlyBatches.serve(\"\");", true);
+        // A transaction fails as a whole if one of its batches is out of order.
+        partition.instrument(replacing("appendAsLeader",
+            "{ if ($1.firstBatch() != null && !$1.firstBatch().isTransactional()) kafka.server.EarlyBatches.check($0,"
+                + " $1.firstBatch().producerId(), $1.firstBatch().producerEpoch(), $1.firstBatch().baseSequence());"
+                + " $_ = $proceed($$); }"));
+        for (CtClass mended : List.of(apis, partition)) mended.writeFile(CLASSES.toString());
+    }
+
+    /** Kafka 4.4 takes a partition without a leader for a deleted one, and skips its marker. For `noNode` it waits. */
+    static void mendMarkers() throws Exception {
+        CtClass markers = POOL.get("kafka.coordinator.transaction.TransactionMarkerChannelManager");
+        markers.instrument(replacing("getPartitionLeaderEndpoint",
+            "{ $_ = $proceed($$); if ($_.isEmpty() && $0.contains(new org.apache.kafka.common.TopicPartition($1, $2)))"
+                + " $_ = java.util.Optional.of(org.apache.kafka.common.Node.noNode()); }"));
+        markers.writeFile(CLASSES.toString());
     }
 
     static ExprEditor replacing(String method, String code) {

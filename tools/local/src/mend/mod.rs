@@ -12,12 +12,13 @@ use anyhow::{Context, Result, ensure};
 use crate::child::Child;
 use crate::jars::{self, JAVASSIST, Jars};
 
-const SOURCES: [(&str, &str); 5] = [
+const SOURCES: [(&str, &str); 6] = [
     ("Mend.java", include_str!("Mend.java")),
     ("LogReporter.java", include_str!("LogReporter.java")),
     ("BestLogElection.java", include_str!("BestLogElection.java")),
     ("EmptyVoter.java", include_str!("EmptyVoter.java")),
     ("Opening.java", include_str!("Opening.java")),
+    ("EarlyBatches.java", include_str!("EarlyBatches.java")),
 ];
 
 /// Writes mended copies of some of the jars in `libs` into the folder `out`, and returns them.

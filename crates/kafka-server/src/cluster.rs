@@ -27,6 +27,8 @@ pub struct Cluster {
     /// Further nodes to list as brokers, though they lead nothing. Clients forget every broker that is
     /// not listed, and these may soon be the only ones.
     pub fallbacks: Vec<Node>,
+    /// The numbers of the other nodes that run, though they are not up. They may still owe answers.
+    pub lingering: Vec<u16>,
     /// Every topic.
     pub topics: Vec<Topic>,
     /// The name of the ledger's history. Clients see it as every partition's leader epoch.
@@ -90,7 +92,7 @@ impl Cluster {
     /// Every node that is up and every fallback, under each of its `ids`.
     pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
         let nodes = self.nodes.iter().filter(|node| node.is_up).chain(&self.fallbacks);
-        nodes.flat_map(move |node| (0..ids).map(move |alias| (node.broker_id(alias), node)))
+        nodes.flat_map(move |node| node.brokers(ids))
     }
 
     /// A partition's replicas, up or not, in their order of preference.
@@ -115,6 +117,10 @@ impl Cluster {
 }
 
 impl Node {
+    pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
+        (0..ids).map(move |alias| (self.broker_id(alias), self))
+    }
+
     pub(crate) fn broker_id(&self, alias: u8) -> BrokerId {
         BrokerId(i32::from(self.number) * i32::from(ID_STRIDE) + i32::from(alias))
     }

@@ -19,6 +19,7 @@ use kafka_protocol::protocol::Encodable;
 
 use crate::access::{Login, Rights};
 use crate::memory::Allowance;
+use crate::metadata::Software;
 use crate::produce::{Flows, Producing};
 use crate::wire::{Body, Call, request_memory_bytes};
 use crate::{Broker, Close, Response, Room, admin, fetch, groups, metadata, offsets, produce};
@@ -29,6 +30,8 @@ const MOST_LOGIN_BYTES: usize = 4 << 10;
 /// Kafka's own limit.
 const MOST_PRODUCE_BYTES: usize = 100 << 20;
 const MOST_OTHER_BYTES: usize = 4 << 20;
+/// A socket buffers a response of this size at once, so it needs no room.
+const SMALL_RESPONSE_BYTES: usize = 32 << 10;
 
 /// One client's connection, without its socket.
 pub struct Connection {
@@ -41,7 +44,7 @@ pub struct Connection {
     /// Oldest first.
     unanswered: VecDeque<(Pending, Room)>,
     is_closing: bool,
-    is_librdkafka: bool,
+    software: Software,
 }
 
 enum Pending {
@@ -57,7 +60,7 @@ pub(crate) struct Asker {
     pub version: i16,
     /// This machine's address, as the client reached it.
     pub reached: IpAddr,
-    pub is_librdkafka: bool,
+    pub software: Software,
 }
 
 impl Connection {
@@ -71,7 +74,7 @@ impl Connection {
             flows: Flows::new(broker.clone()),
             unanswered: VecDeque::new(),
             is_closing: false,
-            is_librdkafka: false,
+            software: Software::Other,
             broker,
         }
     }
@@ -202,7 +205,7 @@ impl Connection {
         match call.key {
             ApiKey::ApiVersions => {
                 let ApiVersionsRequest { client_software_name, .. } = body.decode()?;
-                self.is_librdkafka = metadata::is_librdkafka(&client_software_name);
+                self.software = Software::named(&client_software_name);
                 Ok(at_once(call.answer_api_versions()))
             }
             ApiKey::SaslHandshake => {
@@ -224,11 +227,16 @@ impl Connection {
             grant,
             version: call.version,
             reached: self.reached,
-            is_librdkafka: self.is_librdkafka,
+            software: self.software,
         };
         macro_rules! soon {
             ($handler:path) => {
                 later(call, $handler(asker, body.decode()?))
+            };
+        }
+        macro_rules! perhaps_large {
+            ($handler:path) => {
+                Pending::Other(within_room(call, asker, body.decode()?, $handler).boxed())
             };
         }
         Ok(match call.key {
@@ -239,10 +247,10 @@ impl Connection {
             ApiKey::InitProducerId => soon!(produce::init_producer_id),
             ApiKey::ListOffsets => soon!(offsets::list_offsets),
             ApiKey::OffsetForLeaderEpoch => soon!(offsets::offset_for_leader_epoch),
-            ApiKey::Metadata => soon!(metadata::metadata),
+            ApiKey::Metadata => perhaps_large!(metadata::metadata),
             ApiKey::DescribeCluster => soon!(metadata::describe_cluster),
             ApiKey::FindCoordinator => soon!(metadata::find_coordinator),
-            ApiKey::DescribeConfigs => soon!(admin::describe_configs),
+            ApiKey::DescribeConfigs => perhaps_large!(admin::describe_configs),
             ApiKey::CreateTopics => soon!(admin::create_topics),
             ApiKey::CreatePartitions => soon!(admin::create_partitions),
             ApiKey::JoinGroup => {
@@ -253,9 +261,9 @@ impl Connection {
             ApiKey::Heartbeat => soon!(groups::heartbeat),
             ApiKey::LeaveGroup => soon!(groups::leave),
             ApiKey::OffsetCommit => soon!(groups::commit_offsets),
-            ApiKey::OffsetFetch => soon!(groups::fetch_offsets),
-            ApiKey::DescribeGroups => soon!(groups::describe),
-            ApiKey::ListGroups => soon!(groups::list),
+            ApiKey::OffsetFetch => perhaps_large!(groups::fetch_offsets),
+            ApiKey::DescribeGroups => perhaps_large!(groups::describe),
+            ApiKey::ListGroups => perhaps_large!(groups::list),
             key => return Err(Close::Unsupported(key as i16, call.version)),
         })
     }
@@ -272,4 +280,24 @@ fn at_once(response: Result<Response, Close>) -> Pending {
 
 fn later(call: Call, body: impl Future<Output: Encodable> + Send + 'static) -> Pending {
     Pending::Other(body.map(move |body| call.answer(&body)).boxed())
+}
+
+/// Answers a request that changes nothing, and whose response may be far larger than itself. A response
+/// that finds no room is dropped, and made again once there is some.
+async fn within_room<R: Clone, F: Future<Output: Encodable>>(
+    call: Call,
+    asker: Asker,
+    request: R,
+    handler: impl Fn(Asker, R) -> F,
+) -> Result<Response, Close> {
+    let (responses, mut room) = (&asker.broker.memory.responses, Room::default());
+    loop {
+        let Response { bytes, .. } = call.answer(&handler(asker.clone(), request.clone()).await)?;
+        let size_bytes = bytes.len();
+        if size_bytes <= SMALL_RESPONSE_BYTES || responses.try_resize(&mut room, size_bytes) {
+            return Ok(Response { bytes, room });
+        }
+        drop((bytes, room));
+        room = responses.take(size_bytes).await;
+    }
 }

@@ -2,6 +2,9 @@
 //!
 //! On "out of range" a stock consumer jumps to the end. So that is said only of an offset that
 //! retention has dropped, or that the whole ledger confirms it has never reached.
+//!
+//! Every reader gets its own copy of the records. So a fetch that finds no room for them drops them
+//! before it waits, and reads them again. As room gets short, responses get smaller.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -23,6 +26,8 @@ use crate::wire::{Call, millis};
 use crate::{Broker, Close, Cluster, Response, Room, Topic, Unavailable};
 
 const MOST_RESPONSE_BYTES: usize = 8 << 20;
+/// The limit on a response when room is shortest. It is less than a socket buffers.
+const CRAMPED_RESPONSE_BYTES: usize = 128 << 10;
 const MOST_WAIT: Duration = Duration::from_secs(30);
 /// For this long, a fetch that has too few bytes looks again whenever a partition grows.
 const EAGER_WAIT: Duration = Duration::from_millis(20);
@@ -64,31 +69,42 @@ pub(crate) async fn fetch(
     let broker = &*asker.broker;
     let began = broker.clock.now();
     let deadline = began + millis(request.max_wait_ms).min(MOST_WAIT);
-    let most_bytes = bytes_of(request.max_bytes).min(MOST_RESPONSE_BYTES);
-    let (wanted, room) = loop {
+    let (responses, mut room) = (&broker.memory.responses, Room::default());
+    let wanted = loop {
         let mut wanted = resolve(&asker, &request);
         let is_urgent = wanted.iter().any(|it| !it.target.is_ok_and(|it| it.nearer.is_none()));
         let is_old = |it: &Wanted| it.readable().is_some_and(|it| it.offset < it.extent.recent);
-        // Recent records are in memory anyway. Old ones need room before they are read.
-        let room = match wanted.iter().any(is_old) {
-            true => Some(broker.memory.old.take(2 * MOST_RESPONSE_BYTES).await),
-            false => None,
-        };
+        let mut reading_room = None;
+        if wanted.iter().any(is_old) {
+            // Readers of old records wait for room among the responses, so none of that is held here.
+            room = Room::default();
+            reading_room = Some(broker.memory.old.take(2 * MOST_RESPONSE_BYTES).await);
+        }
+        let has_waited = room.bytes() > 0;
+        let fair_bytes = (responses.free_bytes() / 2).max(CRAMPED_RESPONSE_BYTES);
+        let most_bytes = if has_waited { room.bytes() } else { fair_bytes };
+        let most_bytes = most_bytes.min(bytes_of(request.max_bytes)).min(MOST_RESPONSE_BYTES);
         let (bytes, is_all) = read(broker, &mut wanted, most_bytes).await;
         if is_urgent
+            || has_waited
             || !is_all
             || bytes >= bytes_of(request.min_bytes)
             || broker.clock.now() >= deadline
         {
-            break match room {
-                Some(room) if bytes > 0 => (wanted, room),
-                _ if bytes == 0 => (wanted, Room::default()),
-                _ => (wanted, broker.memory.recent.take(bytes).await),
-            };
+            if responses.try_resize(&mut room, bytes) {
+                break wanted;
+            }
+            drop(room);
+            let kept = reading_room.is_some().then_some(wanted);
+            room = responses.take(bytes).await;
+            match kept {
+                Some(wanted) => break wanted,
+                None => continue,
+            }
         }
         let ends = wanted.into_iter().filter_map(|it| it.target.ok());
         let grown = broker.ledger.grown(ends.map(|it| (it.partition, it.extent.end)).collect());
-        drop(room);
+        drop(reading_room);
         // Each look makes all the batches anew, so a consumer that waits for many gets ever fewer.
         let now = broker.clock.now();
         if bytes > 0 && now - began >= EAGER_WAIT {

@@ -84,6 +84,9 @@ pub trait Ledger: Send + Sync {
 
     /// Every group that has been written.
     fn groups(&self) -> Reply<Vec<GroupSummary>>;
+
+    /// The groups that had members a short while ago. Asking takes no epoch, so an idle ledger rests.
+    fn occupied_groups(&self) -> Vec<Arc<str>>;
 }
 
 /// A batch that has been checked, and whose every record can be read.

@@ -27,7 +27,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::memory::LEAST_ALLOWANCE_BYTES;
+use crate::memory::{LEAST_ALLOWANCE_BYTES, Share};
 use crate::{Broker, Clock, Close, Connection, Openness, Room};
 
 const BUFFER_BYTES: usize = 4 << 10;
@@ -39,6 +39,9 @@ const STRANGER_BYTES: usize = 256 << 10;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a request may take to arrive, or a response to leave, while it holds shared room.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a client may read nothing of a response whose room others wait for.
+const READER_PATIENCE: Duration = Duration::from_secs(5);
+const READER_RECHECK: Duration = Duration::from_millis(250);
 /// How often a connection's waits and its token are checked.
 const LOOK_EVERY: Duration = Duration::from_millis(7500);
 /// Kafka's own, which clients expect.
@@ -214,8 +217,9 @@ async fn converse(
     let admit = &connection.admission();
     let next = |mut reader| async move { Some((read_request(&mut reader, admit).await, reader)) };
     let mut requests = pin!(stream::unfold(reader, next));
-    let mut outbox = Outbox { writer, bytes: BytesMut::new(), rooms: Vec::new(), since: None };
-    let mut used = Instant::now();
+    let (mut used, share) = (Instant::now(), port.broker.memory.responses.clone());
+    let (bytes, rooms) = Default::default();
+    let mut outbox = Outbox { writer, bytes, rooms, share, since: None, moved_at: used };
     let (mut look, mut crowded) = (pin!(sleep(LOOK_EVERY)), Box::pin(port.crowded.notified()));
     let change_from = async |known: Openness| {
         let mut openness = port.broker.openness.subscribe();
@@ -310,8 +314,12 @@ struct Outbox<W> {
     writer: W,
     bytes: BytesMut,
     rooms: Vec<Room>,
+    /// Where those are from.
+    share: Share,
     /// Since when something has been unsent.
     since: Option<Instant>,
+    /// When the last bytes were added or written.
+    moved_at: Instant,
 }
 
 impl<W: AsyncWrite + Unpin> Outbox<W> {
@@ -322,12 +330,25 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
             self.bytes.extend_from_slice(&bytes);
         }
         self.rooms.push(room);
-        self.since = Some(now);
+        (self.since, self.moved_at) = (Some(now), now);
+    }
+
+    fn holds_others_up(&self) -> bool {
+        self.moved_at.elapsed() >= READER_PATIENCE
+            && self.share.free_bytes() == 0
+            && self.rooms.iter().any(|room| room.bytes() > 0)
     }
 
     /// It loses nothing if it is cancelled.
     async fn send(&mut self) -> io::Result<()> {
-        self.writer.write_all_buf(&mut self.bytes).await?;
+        while !self.bytes.is_empty() {
+            match timeout(READER_RECHECK, self.writer.write_buf(&mut self.bytes)).await {
+                Ok(Ok(0)) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => self.moved_at = written.map(|_| Instant::now())?,
+                Err(_) if self.holds_others_up() => return Err(io::ErrorKind::TimedOut.into()),
+                Err(_) => {}
+            }
+        }
         (self.bytes, self.rooms) = Default::default();
         self.writer.flush().await?;
         self.since = None;

@@ -5,8 +5,8 @@
 //! | --- | --- |
 //! | produce requests, until they are answered | 4 |
 //! | other requests, beyond each connection's own allowance | 1 |
-//! | responses with recent records, until they are written | 2 |
-//! | responses with old records, from before they are read | 2 |
+//! | responses with records, and other large ones, until they are written | 2 |
+//! | old records, while they are read from the store | 2 |
 //! | consumer groups | 1 |
 //! | connections | 2 |
 //! | the larger allowances of those that need one | 2 |
@@ -28,6 +28,10 @@ pub struct Room {
 }
 
 impl Room {
+    pub(crate) fn bytes(&self) -> usize {
+        self.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    }
+
     /// Gives back all but this much.
     pub(crate) fn shrink_to(&mut self, bytes: usize) {
         if let Some(permit) = &mut self.permit {
@@ -54,6 +58,23 @@ impl Share {
 
     pub fn used_bytes(&self) -> usize {
         self.bytes - self.free.available_permits()
+    }
+
+    /// It is 0 while anybody waits.
+    pub fn free_bytes(&self) -> usize {
+        self.free.available_permits()
+    }
+
+    /// Makes `room`, which is empty or of this share, as large as [`Share::take`] would. Returns whether
+    /// that was possible without a wait.
+    pub fn try_resize(&self, room: &mut Room, bytes: usize) -> bool {
+        room.shrink_to(bytes);
+        let Some(more) = self.try_take(bytes.min(self.bytes) - room.bytes()) else { return false };
+        match (&mut room.permit, more.permit) {
+            (Some(held), Some(more)) => held.merge(more),
+            (held, more) => *held = more,
+        }
+        true
     }
 
     /// First come, first served. Who asks for more than the whole share gets all of it.
@@ -93,7 +114,7 @@ impl Allowance {
 pub(crate) struct Memory {
     pub produce: Share,
     pub requests: Share,
-    pub recent: Share,
+    pub responses: Share,
     pub old: Share,
     allowances: Share,
     pub groups_bytes: usize,
@@ -107,7 +128,7 @@ impl Memory {
         Memory {
             produce: Share::new(4 * sixteenth),
             requests: Share::new(sixteenth),
-            recent: Share::new(2 * sixteenth),
+            responses: Share::new(2 * sixteenth),
             old: Share::new(2 * sixteenth),
             allowances: Share::new(2 * sixteenth),
             groups_bytes: sixteenth,

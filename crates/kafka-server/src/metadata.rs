@@ -1,5 +1,9 @@
 //! Metadata, DescribeCluster and FindCoordinator. None of them sends a client to a node that may be
 //! dead, as one stale answer costs some clients seconds.
+//!
+//! Java's consumers rebalance when the racks of a partition's replicas change, and a broker that is
+//! not listed has no rack. So for them a node that is down has a *stand-in*: a broker in its rack, with
+//! another id and the address of the node that answers.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -32,18 +36,49 @@ const PADDING_TAG: i32 = 10_000;
 /// Beyond these, every client gets it, since librdkafka may go by any name.
 const MOST_UNPADDED_BROKERS: usize = 4;
 
+/// Java's clients know each node only by its first id.
+const STAND_IN_ALIAS: u8 = ID_STRIDE - 1;
+
+/// The clients that get metadata of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Software {
+    /// That library, or one of its bindings.
+    Librdkafka,
+    Java,
+    Other,
+}
+
+impl Software {
+    /// That of a client which introduces itself by this name.
+    pub fn named(name: &str) -> Software {
+        if name.contains("rdkafka") || name.starts_with("confluent-kafka-") {
+            Software::Librdkafka
+        } else if name == "apache-kafka-java" {
+            Software::Java
+        } else {
+            Software::Other
+        }
+    }
+}
+
 pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> MetadataResponse {
     let cluster = asker.broker.ledger.cluster();
     let ids = ids_per_node(&asker);
-    let brokers = cluster.brokers(ids).map(|(id, node)| {
-        let broker =
-            MetadataResponseBroker::default().with_node_id(id).with_host(host(&asker, node));
-        broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
-    });
+    let broker = |id, at: &Node, node: &Node| {
+        let broker = MetadataResponseBroker::default().with_node_id(id).with_host(host(&asker, at));
+        broker.with_port(at.port.into()).with_rack(node.zone.as_ref().map(text))
+    };
+    let stand_ins = (cluster.nodes.iter())
+        .filter_map(|node| Some(broker(stand_in(&asker, node)?, cluster.node(cluster.own)?, node)));
+    // librdkafka hangs up on a broker that is not listed, and sends its unanswered batches again.
+    let lingering = cluster.lingering.iter().filter(|_| asker.software == Software::Librdkafka);
+    let lingering = lingering.filter_map(|&number| cluster.node(number));
+    let brokers = cluster.brokers(ids).chain(lingering.flat_map(|node| node.brokers(ids)));
+    let brokers = brokers.map(|(id, node)| broker(id, node, node)).chain(stand_ins);
     let visible = cluster.topics.iter().filter(|topic| asker.grant.covers(topic));
     // In version 0 an empty list means all topics.
     let topics = match request.topics.filter(|asks| asker.version > 0 || !asks.is_empty()) {
-        None => visible.map(|topic| describe(&cluster, topic, ids)).collect(),
+        None => visible.map(|topic| describe(&asker, &cluster, topic)).collect(),
         Some(asks) => {
             let mut described = BTreeSet::new();
             let answer = |ask: MetadataRequestTopic| {
@@ -55,7 +90,7 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
                 let unknown = MetadataResponseTopic::default().with_topic_id(ask.topic_id);
                 match found {
                     Ok(topic) => {
-                        described.insert(topic.number).then(|| describe(&cluster, topic, ids))
+                        described.insert(topic.number).then(|| describe(&asker, &cluster, topic))
                     }
                     Err(error) => Some(
                         unknown
@@ -87,13 +122,13 @@ fn host(asker: &Asker, node: &Node) -> StrBytes {
 /// Other clients gain nothing from more ids. And librdkafka before 2.10, which is also when it began
 /// to ask in version 13, takes all ids at one address for one broker, and then never consumes.
 fn ids_per_node(asker: &Asker) -> u8 {
-    let gains = asker.is_librdkafka && asker.version >= 13;
+    let gains = asker.software == Software::Librdkafka && asker.version >= 13;
     if gains { asker.broker.settings.librdkafka_ids.clamp(1, ID_STRIDE) } else { 1 }
 }
 
-/// Whether a client that introduces itself by this name is librdkafka, or one of its bindings.
-pub(crate) fn is_librdkafka(software: &str) -> bool {
-    software.contains("rdkafka") || software.starts_with("confluent-kafka-")
+fn stand_in(asker: &Asker, node: &Node) -> Option<BrokerId> {
+    let is_needed = asker.software == Software::Java && !node.is_up && node.zone.is_some();
+    is_needed.then(|| node.broker_id(STAND_IN_ALIAS))
 }
 
 /// There is none, but tools send their requests to it.
@@ -101,9 +136,10 @@ fn controller(cluster: &Cluster) -> BrokerId {
     cluster.brokers(1).next().map_or(NOBODY, |(id, _)| id)
 }
 
-fn describe(cluster: &Cluster, topic: &Topic, ids: u8) -> MetadataResponseTopic {
+fn describe(asker: &Asker, cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
     let partition = |index: usize| {
-        let replicas = cluster.replicas(topic, index, ids);
+        let mut replicas = cluster.replicas(topic, index, ids_per_node(asker));
+        replicas.iter_mut().for_each(|(id, node)| *id = stand_in(asker, node).unwrap_or(*id));
         let those =
             |is_up| Vec::from_iter(replicas.iter().filter(|it| it.1.is_up == is_up).map(|it| it.0));
         let up = those(true);

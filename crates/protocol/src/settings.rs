@@ -39,6 +39,8 @@ pub struct Settings {
     pub read_buffer_bytes: usize,
     /// A lane takes no more posted requests while those that wait take this much.
     pub post_buffer_bytes: usize,
+    /// A lane takes no new producer of native topics while those that it remembers take this much.
+    pub producers_bytes: usize,
     /// The least time for which a lane remembers a client's key, from when it orders the request.
     pub key_window: Duration,
     /// How much longer it keeps any key, for copies that are still on their way to it. Very slow
@@ -104,6 +106,7 @@ impl Default for Settings {
             lane_buffer_bytes: 256 << 20,
             read_buffer_bytes: 32 << 20,
             post_buffer_bytes: 32 << 20,
+            producers_bytes: 1 << 30,
             key_window: Duration::from_secs(135),
             key_grace: Duration::from_secs(30),
             most_traces: u32::from(SLOTS) * TRACES_PER_SLOT as u32,

@@ -8,12 +8,17 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::topics::Verdict::{Crowded, Fenced, Gap, OutOfOrder, Repeat, Taken};
-use ledgerline_protocol::topics::{Moment, ProducerId, SequenceLimits, Sequences, Stamp, Verdict};
+use ledgerline_protocol::topics::{
+    Moment, ProducerId, ProducerRoom, SequenceLimits, Sequences, Stamp, Verdict,
+};
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 const LIMITS: SequenceLimits = SequenceLimits {
     producers: 4,
+    most_producers: 4,
+    forgotten_at_once: usize::MAX,
     idle: Duration::from_millis(1000),
     idle_when_crowded: Duration::from_millis(100),
 };
@@ -26,7 +31,15 @@ fn at(epoch: u64) -> Moment {
 /// Two records of the producer that was born in epoch `birth`.
 fn batch(birth: u64, sequence: u32) -> Stamp {
     let producer = ProducerId { birth: Epoch(birth), serial: 7 };
-    Stamp { producer, producer_epoch: 0, sequence, count: 2, unanswered: 0, is_oldest: false }
+    Stamp {
+        producer,
+        producer_epoch: 0,
+        sequence,
+        count: 2,
+        unanswered: 0,
+        is_oldest: false,
+        last_record: None,
+    }
 }
 
 fn oldest(stamp: Stamp) -> Stamp {
@@ -147,6 +160,7 @@ fn the_stored_form_stays_readable() {
     table.admit(&batch(4, 0), at(5), &LIMITS);
     table.settle(Epoch(5));
     let stored = [1, 11, 4, 1, 4, 7, 0, 5, 5, 2, 1, 0, 2, 9];
+    assert_eq!(encoded(&table), stored);
     assert_eq!(Sequences::read(&mut Reader(&stored)), Ok(table));
 }
 
@@ -202,7 +216,7 @@ fn run_history(seed: u64, seen: &mut BTreeMap<&'static str, u32>) {
                 Crowded => {
                     ("crowded", table.producers() == LIMITS.producers && (*next == 0 || has_paused))
                 }
-                Fenced | OutOfOrder | Verdict::PutOff => ("refused", false),
+                Fenced | OutOfOrder | Verdict::PutOff | Verdict::Renumbered => ("refused", false),
             };
             assert!(is_right, "seed {seed}: {verdict:?} for {stamp:?}, with {next} next");
             *seen.entry(kind).or_default() += 1;
@@ -253,4 +267,28 @@ fn no_bytes_panic_the_reader_or_the_table_that_they_make() {
         }
     }
     assert!(read > 100);
+}
+
+#[test]
+fn a_large_crowd_takes_little_memory_and_is_forgotten_idlest_first() {
+    const CROWD: u64 = 20_000;
+    let (limits, mut table) = (ProducerRoom::Ample.limits(), Sequences::default());
+    let mut births = Vec::from_iter(0..CROWD);
+    births.shuffle(&mut StdRng::seed_from_u64(1));
+    for (turn, birth) in (0..).zip(&births) {
+        assert_eq!(table.admit(&batch(*birth, 0), at(turn), &limits), Taken(2 * turn));
+    }
+    assert_eq!(table.as_of(Epoch(99)).producers(), 100);
+    table.settle(Epoch(CROWD));
+    assert!(table.memory_bytes() < 32 * CROWD as usize, "{}", table.memory_bytes());
+    let mut restored = Sequences::read(&mut Reader(&encoded(&table))).unwrap();
+    assert_eq!(restored, table);
+
+    let limits = ProducerRoom::Full.limits();
+    let now = at(limits.idle_when_crowded.as_millis() as u64 + CROWD / 2);
+    (0..CROWD).for_each(|_| restored.expire(now, &limits));
+    for (turn, birth) in (0..).zip(births) {
+        let expected = if turn <= CROWD / 2 { Crowded } else { Repeat(Some(2 * turn)) };
+        assert_eq!(restored.admit(&batch(birth, 0), now, &limits), expected);
+    }
 }

@@ -170,7 +170,9 @@ impl<'a> Batch<'a> {
         }
     }
 
-    pub(super) fn record_count(&self) -> i32 {
+    /// How many records its header claims.
+    #[inline]
+    pub fn record_count(&self) -> i32 {
         self.modern(at::RECORD_COUNT).map_or(1, i32::from_be_bytes)
     }
 

@@ -7,7 +7,9 @@ use std::io;
 use std::ops::ControlFlow::Continue;
 
 use super::codecs::Codec;
-use super::{Batch, Batches, Ending, HEADER_BYTES, ProducerSequence, Scratch, at, attribute};
+use super::{
+    Batch, Batches, Ending, HEADER_BYTES, ProducerSequence, Record, Scratch, at, attribute,
+};
 
 /// How large a produced batch may be.
 #[derive(Clone, Copy, Debug)]
@@ -55,15 +57,15 @@ impl Produced {
         limits: ProducedLimits,
         scratch: &mut Scratch,
     ) -> Result<Produced, Refusal> {
-        Self::check_with(bytes, limits, scratch, |_| {})
+        Self::check_with(bytes, limits, scratch, |_, _| {})
     }
 
-    /// The same, and shows each record's value to `see`.
+    /// The same, and shows each record to `see`.
     pub fn check_with(
         bytes: &[u8],
         limits: ProducedLimits,
         scratch: &mut Scratch,
-        mut see: impl FnMut(&[u8]),
+        mut see: impl FnMut(&Batch, &Record),
     ) -> Result<Produced, Refusal> {
         if bytes.len() > limits.bytes {
             return Err(Refusal::TooLarge);
@@ -96,7 +98,7 @@ impl Produced {
         let (mut newest_delta_ms, mut budget_bytes) = (i64::MIN, limits.expanded_bytes);
         let ending = batch.read_within(scratch, 0, &mut budget_bytes, |record| {
             newest_delta_ms = newest_delta_ms.max(record.timestamp_delta_ms);
-            see(record.value.unwrap_or_default());
+            see(&batch, &record);
             Continue(())
         });
         let newest_timestamp_ms = batch.first_timestamp_ms().saturating_add(newest_delta_ms);

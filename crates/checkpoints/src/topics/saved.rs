@@ -161,10 +161,9 @@ impl CheckpointStore {
         }
         let time_ms = part.time_ms;
         let catalogs = self.shelve(catalogs, name.to, part.clone()).await?;
-        let sequences = spawn_blocking(move || encode_sequences(&part)).await;
         let mut file = HEAD.to_vec();
         file.put_list(&catalogs, |out, catalog| catalog.encode(out));
-        file.extend(sequences);
+        let file = spawn_blocking(move || with_sequences(file, &part)).await;
         let mut partitions =
             Vec::from_iter(catalogs.iter().filter_map(|it| it.partition().partition()));
         partitions.sort();
@@ -262,11 +261,11 @@ pub(crate) fn copies_of(path: &str) -> [String; 2] {
 
 /// What replicas compare. Their lanes' states and their results cover the offsets and the records.
 pub(crate) fn digest_topics(part: &TopicsPart) -> u64 {
-    xxh3_64(&encode_sequences(part))
+    xxh3_64(&with_sequences(Vec::new(), part))
 }
 
-fn encode_sequences(part: &TopicsPart) -> Vec<u8> {
-    let mut out = Vec::new();
+fn with_sequences(mut out: Vec<u8>, part: &TopicsPart) -> Vec<u8> {
+    out.reserve_exact(part.sequences.values().map(Sequences::memory_bytes).sum());
     out.put_count(part.sequences.len());
     for (&partition, table) in &part.sequences {
         out.put_partition(partition);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_protocol::batch::{Batch, Run};
 use ledgerline_protocol::topics::{
-    Moment, PartitionId, ProduceReply, Produced, SequenceLimits, Sequences, TopicBatch,
+    Moment, PartitionId, ProduceReply, Produced, ProducerRoom, Sequences, TopicBatch,
     TopicsSection, Verdict,
 };
 use ledgerline_protocol::{Epoch, LaneState, NodeId, Partition, Position, Ticket};
@@ -155,7 +155,13 @@ impl ProducedIntake {
             }
         }
         let mut taken = Vec::new();
-        for copy in &batch.topics.get_or_insert_default().produced {
+        let TopicsSection { produced, room, .. } = &*batch.topics.get_or_insert_default();
+        let limits = room.map(ProducerRoom::limits).unwrap_or_default();
+        // The room may be taken up by partitions to which nobody writes any more.
+        if matches!(room, Some(ProducerRoom::Short | ProducerRoom::Full)) {
+            self.sequences.values_mut().for_each(|(_, table)| table.expire(now, &limits));
+        }
+        for copy in produced {
             let mut inherited = || match state.source_mut(copy.partition).results {
                 0 => Sequences::default(),
                 results => Sequences::inherited(results, now.epoch),
@@ -164,7 +170,7 @@ impl ProducedIntake {
                 self.sequences.entry(copy.partition).or_insert_with(|| (now.epoch, inherited()));
             let verdict = match copy.is_put_off() {
                 true => Verdict::PutOff,
-                false => table.admit(&copy.stamp, now, &SequenceLimits::default()),
+                false => table.admit_batch((&copy.stamp, &copy.bytes), now, &limits),
             };
             if let Verdict::Taken(first) = verdict {
                 taken.push((copy, first));
@@ -253,6 +259,11 @@ impl ProducedIntake {
         }
     }
 
+    fn producer_room(&self, context: &Context) -> ProducerRoom {
+        let used_bytes = self.sequences.values().map(|(_, table)| table.memory_bytes()).sum();
+        ProducerRoom::of(used_bytes, context.settings().producers_bytes)
+    }
+
     fn has_room(&self, context: &Context) -> bool {
         self.queues.size.bytes + self.held.queues.size.bytes < context.settings().post_buffer_bytes
     }
@@ -294,7 +305,8 @@ impl Intake for ProducedIntake {
         {
             let produced = taken.iter().map(|it| it.copy.clone()).collect();
             let history = context.setup.issuer.histories.current;
-            draft.topics = Some(TopicsSection { history, produced });
+            let room = (!taken.is_empty()).then(|| self.producer_room(context));
+            draft.topics = Some(TopicsSection { history, produced, room });
         }
         self.under_way.push_back(taken);
     }

@@ -3,6 +3,7 @@
 
 mod bursts;
 mod planning;
+mod producers;
 mod put_off;
 mod records;
 mod scouts;

@@ -81,8 +81,11 @@ fn a_replica_that_has_the_schema_takes_the_lane_from_one_that_puts_batches_off()
         copy.put_off();
         let (epoch, follows, _) = bench.heads[0];
         let header = Header { epoch: epoch.next(), follows, ..Header::default() };
-        let topics =
-            ledgerline_protocol::topics::TopicsSection { history: 0, produced: vec![copy] };
+        let topics = ledgerline_protocol::topics::TopicsSection {
+            history: 0,
+            produced: vec![copy],
+            room: None,
+        };
         let (batch, digest) =
             Batch::encode(1, header, Sections { topics: Some(&topics), ..Sections::default() });
         bench.heads[0] = (epoch.next(), digest, 0);

@@ -69,7 +69,12 @@ pub(super) struct Group {
     leader: String,
     members: BTreeMap<String, Member>,
     last_used: Duration,
-    renew_at: Duration,
+    /// When `known_at` was last set.
+    known_since: Duration,
+    /// Whether another node may have adopted the group, and be waiting for its members in vain.
+    may_have_rival: bool,
+    /// Whether it was loaded only so that dead members leave.
+    is_adopted: bool,
     /// Requests that came while it was loading, or while a generation was being written.
     deferred: Vec<Request>,
     /// The commits for the next write.
@@ -88,6 +93,10 @@ struct CallUnderWay {
 }
 
 impl Group {
+    pub fn adopted() -> Group {
+        Group { is_adopted: true, ..Group::default() }
+    }
+
     pub fn handle_request(&mut self, request: Request, now: Duration) {
         self.last_used = now;
         let changes_members = matches!(request, Request::Join(..) | Request::Leave(..));
@@ -120,9 +129,13 @@ impl Group {
         self.known_at = epoch;
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
+        // A member can take a whole session to notice that its coordinator is silent.
+        for member in self.members.values_mut().filter(|_| self.is_adopted) {
+            member.expires += member.record.session_timeout;
+        }
         (self.generation, self.protocol_type) = (membership.generation, membership.protocol_type);
         self.phase = if self.members.is_empty() { Phase::Empty } else { Phase::Stable };
-        (self.call, self.renew_at) = (None, now + RENEWAL_INTERVAL);
+        (self.call, self.known_since) = (None, now);
         self.resume(now);
     }
 
@@ -130,7 +143,7 @@ impl Group {
         self.known_at = epoch;
         let call = self.call.take().expect("a write was under way");
         call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
-        self.renew_at = now + RENEWAL_INTERVAL;
+        self.known_since = now;
         // If a rebalance has begun meanwhile, they count as having joined that.
         for id in call.restarted.iter().filter(|_| matches!(self.phase, Phase::Stable)) {
             if let Some(answer) = self.members.get_mut(id).and_then(|member| member.joining.take())
@@ -151,7 +164,8 @@ impl Group {
         self.members.values_mut().for_each(|it| it.turn_away(ResponseError::GroupMaxSizeReached));
     }
 
-    pub fn handle_tick(&mut self, now: Duration) {
+    pub fn handle_tick(&mut self, now: Duration, may_have_rival: bool) {
+        self.may_have_rival = may_have_rival;
         self.deferred.retain(|request| !request.is_abandoned());
         self.committers.retain(|answer| !answer.is_canceled());
         let is_overdue = match self.phase {
@@ -170,7 +184,7 @@ impl Group {
 
     pub fn poll_call(&mut self) -> Option<LedgerCall> {
         let advances = matches!(self.phase, Phase::Advancing);
-        let renews = !self.members.is_empty() && self.last_used >= self.renew_at;
+        let renews = self.is_due_for_renewal();
         self.restarted
             .retain(|id| matches!(self.phase, Phase::Stable) && self.members.contains_key(id));
         let has_new_ids = advances || !self.restarted.is_empty();
@@ -199,8 +213,18 @@ impl Group {
         ))
     }
 
-    /// Whether the caller has a generation from a node that has coordinated the group meanwhile.
+    fn is_due_for_renewal(&self) -> bool {
+        let waited = self.last_used.saturating_sub(self.known_since);
+        let may_expire = |member: &Member| waited >= member.record.session_timeout / 2;
+        (!self.members.is_empty() && waited >= RENEWAL_INTERVAL)
+            || (self.may_have_rival && self.members.values().any(may_expire))
+    }
+
+    /// Whether the caller may come from a node that has coordinated the group meanwhile.
     pub fn is_outdated_by(&self, request: &Request) -> bool {
+        if self.is_adopted {
+            return true;
+        }
         let (Request::Sync(caller, ..)
         | Request::Heartbeat(caller, _)
         | Request::Commit(caller, ..)) = request

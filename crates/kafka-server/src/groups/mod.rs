@@ -3,6 +3,10 @@
 //! Offsets, the generation and its members' ids are in the ledger, and the rest is in memory. There
 //! is one way out of any trouble: forget the group. Its waiting clients are told to look for their
 //! coordinator, and their next request loads it again.
+//!
+//! A group whose members have all died sends no request, so its coordinator also *adopts* it unasked.
+//! After a cut link two nodes each take themselves for that coordinator, and only one hears the
+//! members. So that one writes the group often while it misses a node, which fences the other.
 
 mod group;
 mod member;
@@ -31,6 +35,8 @@ use crate::connection::Asker;
 
 /// How often sessions and deadlines are looked at, while there is a group.
 const TICK: Duration = Duration::from_millis(100);
+/// How often it looks for groups to adopt.
+const ADOPT_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) struct Groups {
     room_bytes: usize,
@@ -64,6 +70,8 @@ impl Groups {
 
     pub async fn run(&self, broker: &Broker) {
         let (mut calls, mut tick) = (FuturesUnordered::new(), None);
+        let next_adoption = || broker.clock.sleep_until(broker.clock.now() + ADOPT_EVERY);
+        let mut adoption = next_adoption();
         loop {
             calls.extend(self.state.lock().calls(broker));
             if tick.is_none() && !self.state.lock().groups.is_empty() {
@@ -78,7 +86,25 @@ impl Groups {
                 Some((name, number, replied)) = calls.next() => {
                     self.state.lock().handle_reply(name, number, replied, broker.clock.now());
                 }
+                () = &mut adoption => {
+                    adoption = next_adoption();
+                    self.adopt(broker);
+                }
                 () = self.touched.notified() => {}
+            }
+        }
+    }
+
+    fn adopt(&self, broker: &Broker) {
+        let (cluster, occupied) = (broker.ledger.cluster(), broker.ledger.occupied_groups());
+        let state = &mut *self.state.lock();
+        for name in occupied.iter().filter(|name| cluster.is_coordinator(name)) {
+            // Groups that clients ask for need the rest of the room.
+            if !state.groups.contains_key(&**name) && state.used_bytes < self.room_bytes / 4 {
+                let group = Group::adopted();
+                state.used_bytes += group.memory_bytes();
+                state.groups.insert(name.to_string(), (broker.serial(), group));
+                state.touched.insert(name.to_string());
             }
         }
     }
@@ -163,8 +189,9 @@ impl State {
         self.groups
             .retain(|name, (_, group)| cluster.is_coordinator(name) && !group.is_unused(now));
         self.used_bytes = 0;
+        let may_have_rival = cluster.nodes.iter().any(|node| !node.is_up);
         for (name, (_, group)) in &mut self.groups {
-            group.handle_tick(now);
+            group.handle_tick(now, may_have_rival);
             self.used_bytes += group.memory_bytes();
             self.touched.insert(name.clone());
         }

@@ -66,6 +66,8 @@ struct Gap {
     stamp: Stamp,
     since: Duration,
     refusals: u32,
+    /// Whether the client has been told that it will never close.
+    is_final: bool,
 }
 
 impl Gap {
@@ -170,6 +172,7 @@ impl Flows {
             count,
             unanswered,
             is_oldest: unanswered == 0,
+            last_record: None,
         };
         let stamp = match batch.sequence {
             None => {
@@ -201,18 +204,24 @@ impl Flows {
         &mut self,
         partition: PartitionId,
         stamp: &Stamp,
-        must_wait: bool,
+        verdict: Option<Verdict>,
         now: Duration,
     ) -> bool {
+        let must_wait = matches!(verdict, Some(Verdict::Gap | Verdict::Crowded | Verdict::PutOff));
         let flow = self.count_answer(partition);
         match &mut flow.gap {
             _ if !must_wait => flow.gap = None,
             Some(gap) if gap.is_at(stamp) => {
                 gap.refusals = gap.refusals.saturating_add(1);
-                return gap.refusals >= GAP_PATIENCE.0 && now - gap.since >= GAP_PATIENCE.1;
+                gap.is_final = verdict == Some(Verdict::Gap)
+                    && gap.refusals >= GAP_PATIENCE.0
+                    && now - gap.since >= GAP_PATIENCE.1;
+                return gap.is_final;
             }
-            Some(gap) if gap.is_of_same_run(stamp) && stamp.follows(gap.stamp.sequence) => {}
-            _ => flow.gap = Some(Gap { stamp: *stamp, since: now, refusals: 1 }),
+            Some(gap) if gap.is_of_same_run(stamp) && stamp.follows(gap.stamp.sequence) => {
+                return gap.is_final;
+            }
+            _ => flow.gap = Some(Gap { stamp: *stamp, since: now, refusals: 1, is_final: false }),
         }
         false
     }

@@ -5,7 +5,7 @@
 //! epoch, where no sequence shows them to be repeats. So its batch must not outwait its request. It is
 //! *withdrawn* when the connection closes or the request times out. A node cannot always see that in
 //! time, so a batch that comes during a stall is withdrawn from the start. Its client is asked to send
-//! it again when the stall ends.
+//! it again when the stall ends. If a batch is logged all the same, its partition refuses the repeat.
 
 mod flows;
 
@@ -25,9 +25,9 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_kafka::{Produced, Refusal, Scratch};
+use ledgerline_kafka::{Batch, Produced, Record, Refusal, Scratch};
 use ledgerline_protocol::schemas::schema_id;
-use ledgerline_protocol::topics::{PartitionId, Stamp, Verdict};
+use ledgerline_protocol::topics::{Fingerprint, PartitionId, Stamp, Verdict};
 
 pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
@@ -52,6 +52,12 @@ const MOST_SCHEMA_IDS: usize = 64;
 /// An earlier copy of the batch may have been taken, and this error leaves that open.
 const WITHDRAWN: Failure =
     (ResponseError::RequestTimedOut, "the ledger has stalled; send it again");
+/// Kafka has no final error that leaves open whether the records were written. This is librdkafka's own
+/// for a delivery timeout, which does. Other clients take it for `UNKNOWN_SERVER_ERROR`.
+const RENUMBERED: Failure = (
+    ResponseError::Unknown(-192),
+    "some of these events may have run, as this producer sent their like under its last epoch",
+);
 /// Clients that fail over quickly set timeouts which a busy ledger would often pass.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// What an unanswered request takes beside its frame, and what each of its topics and batches does.
@@ -108,7 +114,13 @@ impl Producing {
             }
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
             let (mut schema_ids, mut first_record) = (Vec::new(), None);
-            let see = |value: &[u8]| {
+            let (mut count, mut last_record) = (0, None);
+            let see = |batch: &Batch, record: &Record| {
+                count += 1;
+                if count == batch.record_count() && batch.producer_id() >= 0 {
+                    last_record = Some(Fingerprint::of(batch, record));
+                }
+                let value = record.value.unwrap_or_default();
                 first_record.get_or_insert_with(|| digest(value));
                 note_schema_id(value, &mut schema_ids);
             };
@@ -125,7 +137,7 @@ impl Producing {
                 overtakers.push((partition, first_record));
                 return Err((ResponseError::NotEnoughReplicas, NO_SCHEMA));
             }
-            let stamp = flows.stamp(partition, &checked);
+            let stamp = Stamp { last_record, ..flows.stamp(partition, &checked) };
             sound.push(ProducedBatch {
                 partition,
                 stamp,
@@ -242,13 +254,12 @@ impl Producing {
 impl HandedOver {
     fn outcome(mut self, flows: &mut Flows, now: Duration) -> Result<Result<u64, Failure>, Close> {
         let Some(verdict) = &mut self.verdict else {
-            flows.answered(self.partition, &self.stamp, false, now);
+            flows.answered(self.partition, &self.stamp, None, now);
             return Ok(Err(WITHDRAWN));
         };
         let verdict = Pin::new(verdict).take_output().expect("the verdict is in");
         let verdict = verdict.map_err(|_| Close::UnknownOutcome)?;
-        let must_wait = matches!(verdict, Verdict::Gap | Verdict::Crowded | Verdict::PutOff);
-        let is_hopeless = flows.answered(self.partition, &self.stamp, must_wait, now);
+        let is_hopeless = flows.answered(self.partition, &self.stamp, Some(verdict), now);
         // Every client retries this error as it is, without a new epoch or a look at metadata.
         let retry = ResponseError::NotEnoughReplicas;
         let out_of_order = ResponseError::OutOfOrderSequenceNumber;
@@ -277,6 +288,7 @@ impl HandedOver {
             Verdict::PutOff => (retry, NO_SCHEMA),
             Verdict::OutOfOrder => (out_of_order, "it overlaps an earlier batch"),
             Verdict::Fenced => (ResponseError::InvalidProducerEpoch, "a later epoch has begun"),
+            Verdict::Renumbered => RENUMBERED,
         }))
     }
 }

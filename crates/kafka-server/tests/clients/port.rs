@@ -154,3 +154,21 @@ fn a_doubtful_node_keeps_only_the_producers_whose_retries_would_run_twice() {
     stage.brokers[0].set_openness(Openness::Closed);
     assert_eq!((&producer).read(&mut [0]).unwrap(), 0);
 }
+
+#[test]
+fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
+    /// Fetch in version 4, of all of partition 0 of `payments`.
+    const FETCH: &[u8] =
+        b"\0\x01\0\x04\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\x7f\0\0\0\0\
+        \0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\x7f\0\0\0";
+    // One batch takes all the room for responses.
+    let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = 4 << 20);
+    let (mut writer, reader, mut sleeper) =
+        (BatchWriter::default(), connect(&stage), connect(&stage));
+    writer.push(None, Some(&vec![b'x'; 1_000_000]), &[]);
+    exchange(&reader, &[HEAD, &sized(&writer.finish(None, Compression::None))].concat()).unwrap();
+    sleeper.write_all(&sized(FETCH).repeat(30)).unwrap();
+    // Any response that has not left after 30 s is given up.
+    reader.set_read_timeout(Some(Duration::from_secs(25))).unwrap();
+    (0..60).for_each(|_| assert!(exchange(&reader, FETCH).unwrap().len() > 1_000_000));
+}

@@ -8,6 +8,7 @@ use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -67,9 +68,15 @@ pub struct State {
     pub groups: BTreeMap<String, GroupRecord>,
     /// For each earlier history, where every partition ended in it.
     pub earlier_ends: Vec<u64>,
+    /// Each batch that is read holds this, as if it were a copy.
+    pub copies: Arc<()>,
+    /// A node that still reaches the ledger, while it and the others take each other for dead.
+    pub cut_off: Option<u16>,
     /// A node that lags, and where its partitions end.
     lagging: Option<(u16, BTreeMap<PartitionId, u64>)>,
     uncommitted: Vec<Step>,
+    /// When each group was last written.
+    written_at: BTreeMap<String, Epoch>,
     sequences: BTreeMap<PartitionId, Sequences>,
     logs: BTreeMap<PartitionId, TopicLog>,
     producers: u64,
@@ -102,6 +109,7 @@ impl MemoryLedger {
             ledger: 77,
             own: 0,
             fallbacks: Vec::new(),
+            lingering: Vec::new(),
             nodes: (0..).zip(ports).map(node).collect(),
             topics: (0..).zip(TOPICS).map(topic).collect(),
             history: 0,
@@ -192,7 +200,7 @@ impl State {
             Some(Mishap::InDoubt) | None => {}
         }
         let table = self.sequences.entry(batch.partition).or_default();
-        let verdict = table.admit(&batch.stamp, self.now, &self.limits);
+        let verdict = table.admit_batch((&batch.stamp, &batch.bytes), self.now, &self.limits);
         if let Verdict::Taken(first) = verdict {
             // As if the node had sent it twice.
             assert_eq!(
@@ -227,6 +235,17 @@ impl State {
     }
 }
 
+struct CountedCopy {
+    bytes: Bytes,
+    _count: Arc<()>,
+}
+
+impl AsRef<[u8]> for CountedCopy {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 #[derive(Clone)]
 struct NodeView {
     ledger: Arc<MemoryLedger>,
@@ -235,7 +254,13 @@ struct NodeView {
 
 impl Ledger for NodeView {
     fn cluster(&self) -> Arc<Cluster> {
-        Arc::new(Cluster { own: self.number, ..Cluster::clone(&self.ledger.state.lock().cluster) })
+        let state = self.ledger.state.lock();
+        let mut cluster = Cluster { own: self.number, ..Cluster::clone(&state.cluster) };
+        for node in &mut cluster.nodes {
+            node.is_up &=
+                (state.cut_off == Some(node.number)) == (state.cut_off == Some(self.number));
+        }
+        Arc::new(cluster)
     }
 
     fn epoch(&self) -> Epoch {
@@ -296,8 +321,13 @@ impl Ledger for NodeView {
     ) -> Reply<Vec<TopicBatch>> {
         let end = self.extent(partition).map_or(0, |extent| extent.end);
         let read = self.ledger.state.lock().logs[&partition].read(offset, most_bytes);
+        let copies = Arc::downgrade(&self.ledger.state.lock().copies);
+        let count = move |batch: TopicBatch| {
+            let counted = CountedCopy { bytes: batch.bytes, _count: copies.upgrade().unwrap() };
+            TopicBatch { bytes: Bytes::from_owner(counted), ..batch }
+        };
         let shown = move |batches: Vec<TopicBatch>| {
-            batches.into_iter().filter(|it| it.first < end).collect()
+            batches.into_iter().filter(|it| it.first < end).map(count).collect()
         };
         read.map_ok(shown).map_err(|_| Unavailable).boxed()
     }
@@ -332,18 +362,26 @@ impl Ledger for NodeView {
     fn write_group(
         &self,
         group: &str,
-        _: Epoch,
+        after: Epoch,
         write: GroupWrite,
     ) -> Reply<(Epoch, GroupVerdict)> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
-            let record = state.groups.entry(group).or_default();
-            if record.membership.generation != write.generation {
+            let record = state.groups.entry(group.clone()).or_default();
+            let written_at = state.written_at.entry(group).or_default();
+            if *written_at > after || record.membership.generation != write.generation {
                 return Ok((state.now.epoch, GroupVerdict::Fenced));
             }
             record.apply(write);
+            *written_at = state.now.epoch;
             Ok((state.now.epoch, GroupVerdict::Written))
         })
+    }
+
+    fn occupied_groups(&self) -> Vec<Arc<str>> {
+        let groups = &self.ledger.state.lock().groups;
+        let occupied = groups.iter().filter(|(_, group)| !group.membership.members.is_empty());
+        occupied.map(|(name, _)| name.as_str().into()).collect()
     }
 
     fn groups(&self) -> Reply<Vec<GroupSummary>> {

@@ -369,3 +369,31 @@ fn a_new_coordinator_lets_no_joiner_with_another_assignor_evict_the_members() {
     assert_eq!(outcome(refusal), Err(InconsistentGroupProtocol));
     assert_eq!(settle(&rig, &mut [&mut first, &mut second]), 2);
 }
+
+fn stored_members(rig: &Rig) -> usize {
+    rig.ledger.state.lock().groups[GROUP].membership.members.len()
+}
+
+#[test]
+fn members_that_die_with_their_coordinator_leave_though_nobody_asks_for_their_group() {
+    let rig = Rig::new();
+    let (_, old) = (pair(&rig), coordinator(&rig));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    for (seconds, expected) in [(20, 2), (10, 0)] {
+        (0..seconds).for_each(|_| _ = (rig.pass(1000), rig.commit()));
+        assert_eq!(stored_members(&rig), expected);
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_a_coordinator_evicts_none_of_its_members() {
+    let rig = Rig::new();
+    let ((mut first, mut second), coordinator) = (pair(&rig), coordinator(&rig));
+    rig.ledger.state.lock().cut_off = Some(coordinator);
+    for _ in 0..100 {
+        rig.pass(1000);
+        rig.commit();
+        assert_eq!([first.heartbeat(), second.heartbeat()], [Ok(()); 2]);
+    }
+    assert_eq!((first.commit(1), stored_members(&rig)), (Ok(()), 2));
+}

@@ -4,6 +4,7 @@ mod access;
 mod fetch;
 mod fuzz;
 mod groups;
+mod memory;
 #[path = "../memory_ledger/mod.rs"]
 mod memory_ledger;
 mod metadata;

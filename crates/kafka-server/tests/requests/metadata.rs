@@ -110,3 +110,32 @@ fn a_fallback_is_listed_as_a_broker_and_leads_nothing() {
     assert!(metadata.brokers.iter().map(|broker| broker.node_id.0).eq([0, 20, 10]));
     assert!(metadata.topics[0].partitions.iter().all(|partition| partition.leader_id.0 != 10));
 }
+
+#[test]
+fn java_sees_the_same_racks_while_a_replica_is_down_and_is_never_sent_there() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let java = ApiVersionsRequest::default().with_client_software_name(text("apache-kafka-java"));
+    client.ask(3, &java);
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[1].is_up = false);
+    let MetadataResponse { brokers, topics, .. } = client.ask(12, &metadata(&[SOURCE]));
+    let rack = |id: &BrokerId| brokers.iter().find(|broker| broker.node_id == *id)?.rack.as_deref();
+    let partition = &topics[0].partitions[1];
+    assert!(partition.replica_nodes.iter().map(rack).eq([Some("z1"), Some("z2")]));
+    assert_eq!((partition.leader_id.0, partition.isr_nodes.len()), (20, 1));
+    assert!(brokers.iter().all(|broker| broker.port != 9001));
+}
+
+#[test]
+fn librdkafka_keeps_its_connections_to_a_node_that_is_stopping() {
+    let rig = Rig::new();
+    rig.ledger
+        .edit_cluster(|cluster| (cluster.nodes[1].is_up, cluster.lingering) = (false, vec![1]));
+    for (software, ids) in [("librdkafka", 4), ("kgo", 0)] {
+        let mut client = rig.connect(0);
+        client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
+        let MetadataResponse { brokers, topics, .. } = client.ask(13, &metadata(&[SOURCE]));
+        assert_eq!(brokers.iter().filter(|broker| broker.port == 9001).count(), ids);
+        assert!(topics[0].partitions.iter().all(|partition| partition.leader_id.0 / 10 != 1));
+    }
+}

@@ -306,3 +306,15 @@ fn a_request_that_is_larger_than_the_room_for_batches_is_taken_alone() {
     rig.connect(0).ask(9, &request);
     assert!((0..6).all(|index| rig.ledger.values(index).len() == 1));
 }
+
+/// aiokafka goes on numbering after a batch that was refused for good.
+#[test]
+fn every_batch_behind_a_gap_that_will_never_close_is_told_so() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let mut send = |sequence| client.produce(SOURCE, 0, batch(&["event"], 0, Some((1, sequence))));
+    assert_eq!([0, 2, 2, 2, 2].map(&mut send)[4], Err(NotEnoughReplicas));
+    rig.pass(30_000);
+    assert_eq!([2, 3].map(&mut send), [Err(OutOfOrderSequenceNumber); 2]);
+    assert_eq!([1, 3].map(send), [Ok(1), Err(NotEnoughReplicas)]);
+}

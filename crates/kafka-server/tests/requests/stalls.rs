@@ -2,6 +2,7 @@
 //! batch itself must not run.
 
 use futures::FutureExt;
+use ledgerline_kafka::{BatchWriter, Compression, ProducerSequence};
 
 use crate::rig::*;
 
@@ -51,4 +52,24 @@ fn a_batch_that_comes_during_a_stall_holds_no_room_and_runs_only_if_it_is_sent_a
     (0..20).for_each(|_| assert_eq!(client.acknowledgement(), Err(RequestTimedOut)));
     assert_eq!((rig.ledger.values(0).len(), other.acknowledgement()), (0, Ok(0)));
     assert_eq!(client.produce(SOURCE, 0, large(0)), Ok(0));
+}
+
+#[test]
+fn events_that_are_logged_and_then_sent_under_a_new_epoch_do_not_run_again() {
+    let rig = Rig::new();
+    let send = |node, (producer_epoch, base_sequence), time_ms, values: &str| {
+        let mut writer = BatchWriter::default();
+        values.bytes().for_each(|value| writer.push(None, Some(&[value]), &[]));
+        let sequence = ProducerSequence { producer_id: 1, producer_epoch, base_sequence };
+        let batch = writer.finish_at(time_ms, Some(sequence), Compression::Lz4);
+        rig.connect(node).produce(SOURCE, 0, batch)
+    };
+    assert_eq!([send(0, (0, 0), 7, "abc"), send(0, (0, 3), 7, "de")], [Ok(0), Ok(3)]);
+    // The client has heard neither answer. It gives up on some events each time, and packs the rest anew.
+    for (epoch, values) in [(1, "bcd"), (1, "bcd"), (2, "ef")] {
+        assert_eq!(send(1, (epoch, 0), 7, values), Err(Unknown(-192)));
+    }
+    // An event that is sent anew has another timestamp, and within an epoch the sequences decide.
+    assert_eq!([send(1, (3, 0), 8, "ef"), send(1, (3, 2), 8, "ef")], [Ok(5), Ok(7)]);
+    assert_eq!(rig.ledger.values(0).concat(), "abcdeefef");
 }

@@ -161,6 +161,13 @@ impl ConsumerGroups {
         })
     }
 
+    /// The names of those that have members.
+    pub fn occupied(&self) -> Vec<Arc<str>> {
+        let occupied =
+            self.0.iter().filter(|(_, group)| !group.record.membership.members.is_empty());
+        occupied.map(|(name, _)| name.clone()).collect()
+    }
+
     /// Whether there is none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

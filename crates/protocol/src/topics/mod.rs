@@ -1,8 +1,10 @@
 //! What nodes agree on about the topics that a ledger serves itself: how a partition's batches are
 //! numbered, and which batches of a producer count.
 
+mod fingerprint;
 mod groups;
 mod histories;
+mod pages;
 mod produced;
 mod producer;
 mod sequences;
@@ -10,14 +12,15 @@ mod sequences;
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
+pub use self::fingerprint::Fingerprint;
 pub use self::groups::{
     Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
     GroupVerdict, GroupWrite, MemberRecord, Membership,
 };
 pub use self::histories::Histories;
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
-pub use self::producer::{EarlierProducers, ProducerId, Stamp, Verdict};
-pub use self::sequences::{Moment, SequenceLimits, Sequences};
+pub use self::producer::{EarlierProducers, Moment, ProducerId, Stamp, Verdict};
+pub use self::sequences::{ProducerRoom, SequenceLimits, Sequences};
 use crate::{Epoch, OutputKind, Partition};
 
 /// The kinds of output that are topics. A topic's number is its stream's, shifted by a byte, plus 0

@@ -1,14 +1,14 @@
 //! A producer's batch on its way from a gateway into the order log, and the answer on its way back.
 //!
 //! ```text
-//! section = history | count | entry*
+//! section = history | count | entry* | room?
 //! entry   = ticket | attempt | partition | stamp | newest timestamp | expanded size | the batch as it was sent
 //! ```
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Stamp, Verdict};
+use super::{ProducerRoom, Stamp, Verdict};
 use crate::codec::{Malformed, Put, Reader};
 use crate::message::sliced;
 use crate::{Layout, OutputKind, Partition, Ticket};
@@ -99,17 +99,23 @@ pub struct TopicsSection {
     pub history: u32,
     /// The producers' batches, which are judged in this order.
     pub produced: Vec<Produced>,
+    /// The room by which they are judged. Earlier releases did not say.
+    pub room: Option<ProducerRoom>,
 }
 
 impl TopicsSection {
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.history.into());
         out.put_list(&self.produced, |out, it| it.write(out));
+        out.extend(self.room.map(|room| room as u8));
     }
 
     pub(crate) fn read(reader: &mut Reader, record: &Bytes) -> Result<TopicsSection, Malformed> {
         let history = reader.number()?;
-        Ok(TopicsSection { history, produced: reader.list(|it| Produced::read(it, record))? })
+        let produced = reader.list(|reader| Produced::read(reader, record))?;
+        let rooms = [ProducerRoom::Ample, ProducerRoom::Short, ProducerRoom::Full];
+        let room = (!reader.is_empty()).then(|| reader.one_of(rooms)).transpose()?;
+        Ok(TopicsSection { history, produced, room })
     }
 }
 

@@ -1,7 +1,9 @@
 //! Who sent a batch, where it belongs in that producer's sequence, and what became of it.
 
+use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
+use super::Fingerprint;
 use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, Read, ReadAnswer};
@@ -13,6 +15,15 @@ const SERIAL_BITS: u32 = 25;
 const LANES_PER_HISTORY: u64 = 257;
 /// Sequence numbers wrap from this to 0.
 pub(super) const LAST_SEQUENCE: u32 = i32::MAX as u32;
+
+/// When a batch was ordered. Neither part ever goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Moment {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Its lane's time, which stands still while the ledger is down.
+    pub time: LedgerTime,
+}
 
 /// A producer. Its birth shows whether a table may have forgotten it, or has just never met it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,6 +136,8 @@ pub struct Stamp {
     /// Whether the node is sure that the producer has no earlier batch left to send. Only such a
     /// batch can resume a sequence that the partition may have forgotten.
     pub is_oldest: bool,
+    /// The fingerprint of its last record, if its client is idempotent.
+    pub last_record: Option<Fingerprint>,
 }
 
 impl Stamp {
@@ -148,19 +161,22 @@ impl Stamp {
         out.put_number(self.producer_epoch.into());
         out.put_number(self.sequence.into());
         out.put_number(self.count.into());
-        out.extend([self.unanswered, self.is_oldest.into()]);
+        let flags = u8::from(self.is_oldest) | u8::from(self.last_record.is_some()) << 1;
+        out.extend([self.unanswered, flags]);
+        if self.last_record.is_some() {
+            Fingerprint::encode(self.last_record, out);
+        }
     }
 
     /// Decodes one from the front of `reader`.
     pub fn read(reader: &mut Reader) -> Result<Stamp, Malformed> {
-        let stamp = Stamp {
-            producer: ProducerId::read(reader)?,
-            producer_epoch: reader.number()?,
-            sequence: reader.number()?,
-            count: reader.number()?,
-            unanswered: reader.byte()?,
-            is_oldest: reader.flag()?,
-        };
+        let (producer, producer_epoch) = (ProducerId::read(reader)?, reader.number()?);
+        let (sequence, count, unanswered) = (reader.number()?, reader.number()?, reader.byte()?);
+        let (is_oldest, has_fingerprint) =
+            reader.one_of([(false, false), (true, false), (false, true), (true, true)])?;
+        let last_record = if has_fingerprint { Fingerprint::read(reader)? } else { None };
+        let stamp =
+            Stamp { producer, producer_epoch, sequence, count, unanswered, is_oldest, last_record };
         stamp.is_valid().then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
     }
 }
@@ -187,4 +203,7 @@ pub enum Verdict {
     Crowded,
     /// It needs a schema, and the registry does not answer.
     PutOff,
+    /// It begins a new epoch, and has a record just like one that the producer has had taken. That is
+    /// nearly always a repeat, but nothing proves it. So it can neither run nor be acknowledged.
+    Renumbered,
 }

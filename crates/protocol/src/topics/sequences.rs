@@ -1,23 +1,26 @@
 //! One partition's producers: which of their batches count, and the offsets that those get.
 //!
 //! The table follows from the stamps in the order log, so all replicas hold the same one. It covers
-//! one partition, so that dealing lanes anew moves it whole. Its rules are Kafka's, with two more:
+//! one partition, so that dealing lanes anew moves it whole. Its rules are Kafka's, with three more:
 //!
 //! - A producer that the table does not know must begin at sequence 0. Kafka takes any, and then a
 //!   first batch that was overtaken passes for a repeat, and is lost. A producer that may have been
 //!   forgotten can resume anywhere, but only with a batch that is known to be its oldest.
 //! - A batch that is early is a [gap](Verdict::Gap), and never out of order. On the latter a client
 //!   begins a new epoch, in which it sends again what may have been taken.
+//! - A client that begins a new epoch anyway packs its unanswered records anew, from some record of a
+//!   remembered batch on. So if the epoch's first batch holds a repeat, it holds the last record of such
+//!   a batch, and is [refused](Verdict::Renumbered).
 //!
 //! A lane reads batches before it knows at which of their epochs a checkpoint falls. So the table
 //! keeps what each change replaced, until that epoch is [settled](Sequences::settle).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_api::erased::LedgerTime;
-
-use super::producer::{LAST_SEQUENCE, ProducerId, Stamp, Verdict, distance};
+use super::Fingerprint;
+use super::pages::{Pages, Producer, Remembered};
+use super::producer::{LAST_SEQUENCE, Moment, ProducerId, Stamp, Verdict, distance};
 use crate::Epoch;
 use crate::codec::{Malformed, Put, Reader};
 
@@ -25,33 +28,67 @@ const VERSION: u8 = 1;
 /// Idempotent clients have at most this many batches in flight.
 const LEAST_REMEMBERED_BATCHES: usize = 5;
 
-/// When a batch was ordered. Neither part ever goes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Moment {
-    /// Its epoch.
-    pub epoch: Epoch,
-    /// Its lane's time, which stands still while the ledger is down.
-    pub time: LedgerTime,
+/// How much memory a lane's tables have left. Nodes differ in their memory, so the replica that cuts a
+/// batch logs its own answer, and all replicas go by that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProducerRoom {
+    /// Every new producer gets in.
+    Ample,
+    /// Idle producers are forgotten early, and new ones wait at a crowded partition.
+    Short,
+    /// Likewise, but new ones wait at every partition.
+    Full,
+}
+
+impl ProducerRoom {
+    /// The room of tables that take `used_bytes`, and may take `most_bytes`.
+    pub fn of(used_bytes: usize, most_bytes: usize) -> ProducerRoom {
+        if used_bytes >= most_bytes {
+            ProducerRoom::Full
+        } else if used_bytes >= most_bytes / 4 {
+            ProducerRoom::Short
+        } else {
+            ProducerRoom::Ample
+        }
+    }
+
+    /// What it means for each table.
+    pub fn limits(self) -> SequenceLimits {
+        let usual = SequenceLimits { forgotten_at_once: 64, ..SequenceLimits::default() };
+        let short = SequenceLimits { idle: usual.idle_when_crowded, ..usual };
+        match self {
+            ProducerRoom::Ample => SequenceLimits { most_producers: usize::MAX, ..usual },
+            ProducerRoom::Short => short,
+            ProducerRoom::Full => SequenceLimits { most_producers: 0, ..short },
+        }
+    }
 }
 
 /// How many producers a partition remembers, and for how long. All replicas must use the same.
 #[derive(Clone, Copy, Debug)]
 pub struct SequenceLimits {
-    /// The most producers.
+    /// With this many producers, it is crowded.
     pub producers: usize,
+    /// With this many, it takes no new one.
+    pub most_producers: usize,
     /// A producer that has been idle this long is forgotten.
     pub idle: Duration,
     /// So is one that has been idle this long, if a new one needs its room. It must outlast any
     /// client's retries.
     pub idle_when_crowded: Duration,
+    /// The most that one batch makes it forget. Each takes more memory until its epoch is settled.
+    pub forgotten_at_once: usize,
 }
 
+/// Those of a batch that names no [`ProducerRoom`].
 impl Default for SequenceLimits {
     fn default() -> Self {
         SequenceLimits {
             producers: 16_384,
+            most_producers: 16_384,
             idle: Duration::from_secs(24 * 60 * 60),
             idle_when_crowded: Duration::from_secs(15 * 60),
+            forgotten_at_once: usize::MAX,
         }
     }
 }
@@ -62,27 +99,9 @@ pub struct Sequences {
     next_offset: u64,
     /// No producer that was born after this has been forgotten.
     forgotten_through: Option<Epoch>,
-    producers: BTreeMap<ProducerId, Producer>,
-    by_last_use: BTreeSet<(LedgerTime, ProducerId)>,
+    producers: Pages,
     /// Oldest first.
     unsettled: VecDeque<Replaced>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Producer {
-    epoch: u16,
-    last_used: Moment,
-    /// How many records in a row it has had taken, up to `u32::MAX`.
-    taken: u32,
-    /// Oldest first, and never empty.
-    batches: VecDeque<Remembered>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Remembered {
-    sequence: u32,
-    count: u32,
-    offset: u64,
 }
 
 /// The table's parts as they were before one change.
@@ -109,47 +128,69 @@ impl Sequences {
 
     /// How many producers it remembers.
     pub fn producers(&self) -> usize {
-        self.producers.len()
+        self.producers.count()
+    }
+
+    /// About what those take.
+    pub fn memory_bytes(&self) -> usize {
+        self.producers.memory_bytes()
     }
 
     /// Judges the next batch of the order log, and numbers its records if they count.
+    pub fn admit_batch(
+        &mut self,
+        (stamp, batch): (&Stamp, &[u8]),
+        now: Moment,
+        limits: &SequenceLimits,
+    ) -> Verdict {
+        match self.is_renumbered(stamp, batch) {
+            true => Verdict::Renumbered,
+            false => self.admit(stamp, now, limits),
+        }
+    }
+
+    /// The same, by its stamp alone.
     pub fn admit(&mut self, stamp: &Stamp, now: Moment, limits: &SequenceLimits) -> Verdict {
         self.expire(now, limits);
-        let verdict = match self.producers.get(&stamp.producer).map(|it| it.judge(stamp)) {
+        let known = self.producers.get(stamp.producer);
+        let verdict = match known.as_ref().map(|producer| producer.judge(stamp)) {
             Some(refusal) => refusal.unwrap_or(Verdict::Taken(self.next_offset)),
             None if !self.may_begin(stamp) => Verdict::Gap,
             None if !self.make_room(now, limits) => Verdict::Crowded,
             None => Verdict::Taken(self.next_offset),
         };
-        let known = self.producers.get(&stamp.producer);
         if let Verdict::Taken(offset) = verdict {
-            let same_epoch = known.filter(|it| it.epoch == stamp.producer_epoch);
+            let Stamp { producer_epoch: epoch, sequence, count, last_record, .. } = *stamp;
+            let same_epoch = known.filter(|producer| producer.epoch == epoch);
             let (taken, mut batches) =
-                same_epoch.map(|it| (it.taken, it.batches.clone())).unwrap_or_default();
+                same_epoch.map(|producer| (producer.taken, producer.batches)).unwrap_or_default();
             let earlier = usize::from(stamp.unanswered).max(LEAST_REMEMBERED_BATCHES - 1);
             batches.drain(..batches.len().saturating_sub(earlier));
-            batches.push_back(Remembered { sequence: stamp.sequence, count: stamp.count, offset });
-            let (epoch, taken) = (stamp.producer_epoch, taken.saturating_add(stamp.count));
+            batches.push(Remembered { sequence, count, offset, last_record });
+            let taken = taken.saturating_add(count);
             let producer = Producer { epoch, last_used: now, taken, batches };
             self.change(now.epoch, stamp.producer, Some(producer));
-            self.next_offset += u64::from(stamp.count);
+            self.next_offset += u64::from(count);
         } else if let Some(producer) = known {
             // A producer that still retries is not idle.
-            let producer = Producer { last_used: now, ..producer.clone() };
-            self.change(now.epoch, stamp.producer, Some(producer));
+            self.change(now.epoch, stamp.producer, Some(Producer { last_used: now, ..producer }));
         }
         verdict
     }
 
     /// The verdict on a batch, if that is already taken. It changes nothing.
     pub fn repeat_of(&self, stamp: &Stamp) -> Option<Verdict> {
-        let verdict = self.producers.get(&stamp.producer)?.judge(stamp);
+        let verdict = self.producers.get(stamp.producer)?.judge(stamp);
         verdict.filter(|verdict| matches!(verdict, Verdict::Repeat(_)))
     }
 
     /// Forgets the producers that have long been idle. [`Sequences::admit`] does so too.
     pub fn expire(&mut self, now: Moment, limits: &SequenceLimits) {
-        while self.forget_one(now, limits.idle) {}
+        for _ in 0..limits.forgotten_at_once {
+            if !self.forget_one(now, limits.idle) {
+                break;
+            }
+        }
     }
 
     /// Notes that nobody will ask for the table as of any epoch before this one.
@@ -162,11 +203,19 @@ impl Sequences {
         let mut table = self.clone();
         let changes = std::mem::take(&mut table.unsettled);
         for change in changes.into_iter().rev().take_while(|change| change.at > epoch) {
-            table.replace(change.id, change.producer);
+            table.producers.set(change.id, change.producer.as_ref());
             table.next_offset = change.next_offset;
             table.forgotten_through = change.forgotten_through;
         }
         table
+    }
+
+    fn is_renumbered(&self, stamp: &Stamp, batch: &[u8]) -> bool {
+        let known = (stamp.sequence == 0).then(|| self.producers.get(stamp.producer)).flatten();
+        let earlier = known.filter(|producer| producer.epoch < stamp.producer_epoch);
+        let batches = earlier.into_iter().flat_map(|producer| producer.batches);
+        let last_records = Vec::from_iter(batches.filter_map(|batch| batch.last_record));
+        !last_records.is_empty() && Fingerprint::is_any_in(&last_records, batch)
     }
 
     fn may_begin(&self, stamp: &Stamp) -> bool {
@@ -175,19 +224,22 @@ impl Sequences {
     }
 
     fn make_room(&mut self, now: Moment, limits: &SequenceLimits) -> bool {
-        while self.producers.len() >= limits.producers {
-            if !self.forget_one(now, limits.idle_when_crowded) {
-                return false;
+        for _ in 0..limits.forgotten_at_once {
+            if self.producers() < limits.producers
+                || !self.forget_one(now, limits.idle_when_crowded)
+            {
+                break;
             }
         }
-        true
+        self.producers() < limits.most_producers
     }
 
     fn forget_one(&mut self, now: Moment, idle: Duration) -> bool {
-        let idlest = self.by_last_use.first().filter(|(used, _)| used.plus(idle) <= now.time);
-        let Some(&(_, id)) = idlest else { return false };
+        let idlest = self.producers.idlest().filter(|(used, _)| used.plus(idle) <= now.time);
+        let Some((_, id)) = idlest else { return false };
+        let last_used = self.producers.get(id).expect("the idlest producer is known").last_used;
         // An id that a client made up can claim any birth, and must not age the honest ones.
-        let birth = id.birth.min(self.producers[&id].last_used.epoch);
+        let birth = id.birth.min(last_used.epoch);
         self.change(now.epoch, id, None);
         self.forgotten_through = self.forgotten_through.max(Some(birth));
         true
@@ -195,19 +247,15 @@ impl Sequences {
 
     fn change(&mut self, at: Epoch, id: ProducerId, producer: Option<Producer>) {
         let Sequences { next_offset, forgotten_through, .. } = *self;
-        let producer = self.replace(id, producer);
-        self.unsettled.push_back(Replaced { at, id, producer, next_offset, forgotten_through });
-    }
-
-    fn replace(&mut self, id: ProducerId, producer: Option<Producer>) -> Option<Producer> {
-        let used = producer.as_ref().map(|it| (it.last_used.time, id));
-        let old = match producer {
-            Some(producer) => self.producers.insert(id, producer),
-            None => self.producers.remove(&id),
-        };
-        old.iter().for_each(|old| _ = self.by_last_use.remove(&(old.last_used.time, id)));
-        self.by_last_use.extend(used);
-        old
+        let before = self.producers.get(id);
+        self.producers.set(id, producer.as_ref());
+        self.unsettled.push_back(Replaced {
+            at,
+            id,
+            producer: before,
+            next_offset,
+            forgotten_through,
+        });
     }
 
     /// Appends what [`Sequences::read`] reads. The caller adds a checksum.
@@ -215,20 +263,7 @@ impl Sequences {
         out.push(VERSION);
         out.put_number(self.next_offset);
         out.put_number(self.forgotten_through.map_or(0, |epoch| epoch.0 + 1));
-        out.put_count(self.producers.len());
-        for (id, producer) in &self.producers {
-            id.encode(out);
-            out.put_number(producer.epoch.into());
-            out.put_number(producer.last_used.epoch.0);
-            out.put_number(producer.last_used.time.0);
-            out.put_number(producer.taken.into());
-            out.put_count(producer.batches.len());
-            for batch in &producer.batches {
-                out.put_number(batch.sequence.into());
-                out.put_number(batch.count.into());
-                out.put_number(batch.offset);
-            }
-        }
+        self.producers.encode(out);
     }
 
     /// Decodes one from the front of `reader`. All its epochs are settled.
@@ -236,18 +271,12 @@ impl Sequences {
         if reader.byte()? != VERSION {
             return Err(Malformed("its producers are in a format that this binary does not read"));
         }
-        let mut table = Sequences {
+        Ok(Sequences {
             next_offset: reader.number::<i64>()?.cast_unsigned(),
             forgotten_through: reader.number::<u64>()?.checked_sub(1).map(Epoch),
-            ..Sequences::default()
-        };
-        for _ in 0..reader.count()? {
-            let (id, producer) = (ProducerId::read(reader)?, Producer::read(reader)?);
-            if producer.batches.is_empty() || table.replace(id, Some(producer)).is_some() {
-                return Err(Malformed("a producer has no batch, or is listed twice"));
-            }
-        }
-        Ok(table)
+            producers: Pages::read(reader)?,
+            unsettled: VecDeque::new(),
+        })
     }
 }
 
@@ -259,7 +288,7 @@ impl Producer {
         } else if stamp.producer_epoch > self.epoch {
             return (stamp.sequence != 0).then_some(Verdict::Gap);
         }
-        let last = self.batches.back().expect("a producer has a batch");
+        let last = self.batches.last().expect("a producer has a batch");
         let next = last.sequence.wrapping_add(last.count) & LAST_SEQUENCE;
         let is_it = |it: &&Remembered| (it.sequence, it.count) == (stamp.sequence, stamp.count);
         if stamp.sequence == next {
@@ -273,21 +302,5 @@ impl Producer {
         } else {
             Some(Verdict::OutOfOrder)
         }
-    }
-
-    fn read(reader: &mut Reader) -> Result<Producer, Malformed> {
-        let batch = |reader: &mut Reader| {
-            let (sequence, count) = (reader.number()?, reader.number()?);
-            Ok(Remembered { sequence, count, offset: reader.number::<i64>()?.cast_unsigned() })
-        };
-        Ok(Producer {
-            epoch: reader.number()?,
-            last_used: Moment {
-                epoch: Epoch(reader.number::<i64>()?.cast_unsigned()),
-                time: LedgerTime(reader.number()?),
-            },
-            taken: reader.number()?,
-            batches: reader.list(batch)?.into(),
-        })
     }
 }

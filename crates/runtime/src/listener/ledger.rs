@@ -116,6 +116,10 @@ impl Ledger for NodeLedger {
         })
     }
 
+    fn occupied_groups(&self) -> Vec<Arc<str>> {
+        self.gateway.topics.occupied_groups()
+    }
+
     fn groups(&self) -> Reply<Vec<GroupSummary>> {
         let listed = self.ask(GroupRequest::List, |answer| match answer {
             GroupAnswer::List(groups) => Some(groups),

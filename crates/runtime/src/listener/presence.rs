@@ -26,8 +26,11 @@ const BEYOND_ANY_WINDOW: u64 = 64;
 const PROBATION_TICKS: RangeInclusive<u32> = 25..=400;
 /// Relapses are forgotten after this long.
 const FORGIVEN_TICKS: u32 = 750;
-/// Clients sit out a restore that is shorter than this, as that of a reconfiguration is.
+/// Clients sit out a restore that is shorter than this.
 const RESTORING_TICKS: u32 = 50;
+/// The same in a reconfiguration, until a sibling is seen to be fit. All nodes restore at once then, and
+/// a consumer that loses every broker reads records again.
+const RECONFIGURING_TICKS: u32 = 250;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
 const CUT_OFF_TICKS: u32 = 10;
 /// The same with half or more. That may be the side which goes on once the log servers have voted.
@@ -45,6 +48,8 @@ pub(super) struct Sight {
     pub replicas: usize,
     pub has_caught_up: bool,
     pub has_clients: bool,
+    /// Whether another configuration is approved, in which this node has a part.
+    pub will_reconfigure: bool,
     pub done: Epoch,
     /// The beats since the last tick.
     pub beats: BTreeMap<NodeId, Beat>,
@@ -61,6 +66,8 @@ pub(super) struct Presence {
     done: Epoch,
     lags: bool,
     restoring_ticks: u32,
+    /// If its restore is for a reconfiguration, at how many of its ticks a sibling has seemed fit.
+    overtaken_ticks: Option<u32>,
     /// For how long it has missed nodes that can go on without it, with no sign of a working ledger.
     doubtful_ticks: u32,
     /// Whether a peer has fallen silent since the last such sign.
@@ -82,9 +89,21 @@ impl Presence {
         self.restoring_ticks =
             if has_caught_up { 0 } else { self.restoring_ticks.saturating_add(1) };
         let nodes = sight.as_ref().map_or(0, |sight| sight.nodes);
+        match &sight {
+            Some(sight) if has_caught_up => {
+                self.overtaken_ticks = sight.will_reconfigure.then_some(0)
+            }
+            Some(_) if self.has_fit_sibling => {
+                self.overtaken_ticks = self.overtaken_ticks.map(|ticks| ticks.saturating_add(1));
+            }
+            _ => {}
+        }
+        // The beats of the old configuration still count for a few ticks.
+        let all_may_restore = self.overtaken_ticks.is_some_and(|ticks| ticks <= SILENT_TICKS);
+        let patience_ticks = if all_may_restore { RECONFIGURING_TICKS } else { RESTORING_TICKS };
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
         self.may_be_a_stall = is_cut_off && !self.lags && 2 * (self.peers.len() + 1) > nodes;
-        let must_close = is_cut_off || self.lags || self.restoring_ticks > RESTORING_TICKS;
+        let must_close = is_cut_off || self.lags || self.restoring_ticks > patience_ticks;
         if is_cut_off || self.lags {
             let doubled = self.probation_ticks << u32::from(self.is_fit);
             self.probation_ticks = doubled.clamp(*PROBATION_TICKS.start(), *PROBATION_TICKS.end());
@@ -135,6 +154,10 @@ impl Presence {
     /// Whether this node should leave its clients with a sibling for now, even if it is open.
     pub fn is_on_probation(&self) -> bool {
         !self.is_fit && self.has_fit_sibling && self.well_ticks < self.probation_ticks
+    }
+
+    pub fn hears(&self, peer: NodeId) -> bool {
+        self.peers.contains_key(&peer)
     }
 
     /// A peer that has just woken, or whose beats were held up, still says that it is fit.
@@ -202,6 +225,7 @@ mod tests {
             replicas: 2,
             has_caught_up: true,
             has_clients: true,
+            will_reconfigure: false,
             done: Epoch(done),
             beats: BTreeMap::from_iter(beats),
             heard: BTreeSet::new(),
@@ -299,6 +323,19 @@ mod tests {
             presence.handle_tick(Some(Sight { heard: [SIBLING].into(), ..sight(2, 1, None) }));
         }
         assert!(presence.is_up(SIBLING));
+    }
+
+    #[test]
+    fn a_slow_reconfiguration_sends_clients_away_only_once_a_sibling_can_take_them() {
+        let mut presence = Presence::default();
+        presence.handle_tick(Some(Sight { will_reconfigure: true, ..sight(2, 1, Some(1)) }));
+        (0..2 * RESTORING_TICKS).for_each(|_| presence.handle_tick(None));
+        for sibling in [None, Some(1)] {
+            for _ in 0..2 * SILENT_TICKS {
+                presence.handle_tick(Some(Sight { has_caught_up: false, ..sight(2, 1, sibling) }));
+            }
+            assert_eq!(presence.is_open(), sibling.is_none());
+        }
     }
 
     #[test]

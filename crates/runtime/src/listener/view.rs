@@ -39,6 +39,7 @@ struct Facts {
     history: u32,
     /// For each node, in the order of their ids.
     are_up: Vec<bool>,
+    are_heard: Vec<bool>,
     /// Whether those that seem to be down are listed too.
     lists_all: bool,
     /// The approved configuration that follows, if this node has no part in it.
@@ -55,8 +56,7 @@ impl View {
                 presence.handle_answer();
             }
             let standing = self.gateway.standing();
-            let has_clients = self.broker.usage().connections > 0;
-            presence.handle_tick(standing.as_ref().map(|it| sight(it, has_clients)));
+            presence.handle_tick(standing.as_ref().map(|standing| self.sight(standing)));
             if presence.wants_answer() && reads.is_empty() {
                 let gateway = self.gateway.clone();
                 reads.spawn(async move { gateway.reaches_ledger().await });
@@ -98,6 +98,7 @@ impl View {
         let configuration = &standing.identity.configuration;
         let names_itself = is_open && !presence.is_on_probation();
         let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
+        let is_heard = |id| presence.hears(id) || id == standing.bulletins.own;
         let others = || configuration.members.iter().filter(|member| member.name != self.name);
         let is_last = (self.stopping.is_cancelled() || !names_itself)
             && !others().any(|member| presence.is_up(member.id));
@@ -110,9 +111,25 @@ impl View {
             configuration: configuration.number,
             history: self.ledger.records.history(),
             are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
+            are_heard: configuration.members.iter().map(|member| is_heard(member.id)).collect(),
         };
         if shown.as_ref() != Some(&facts) {
             self.ledger.show(self.cluster(standing, shown.insert(facts)));
+        }
+    }
+
+    fn sight(&self, standing: &Standing) -> Sight {
+        let Standing { identity, bulletins, has_caught_up, done, successor, .. } = standing;
+        Sight {
+            own: bulletins.own,
+            nodes: identity.configuration.members.len(),
+            replicas: identity.layout.replicas.into(),
+            has_caught_up: *has_caught_up,
+            has_clients: self.broker.usage().connections > 0,
+            will_reconfigure: successor.is_some() && self.successor(standing).is_none(),
+            done: *done,
+            beats: bulletins.take_beats(),
+            heard: bulletins.take_signs_of_life(),
         }
     }
 
@@ -136,12 +153,17 @@ impl View {
         let fallbacks = next.chain(nodes.iter().filter(|_| facts.lists_all).cloned());
         let fallbacks = fallbacks.filter(|node| listed.insert(node.number)).collect();
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
+        let heard = numbers.iter().zip(&facts.are_heard).filter(|(_, is_heard)| **is_heard);
         Cluster {
             ledger: identity.founder(),
             earlier_producers: self.ledger.records.earlier_producers(),
             own: number_of(&self.name),
             nodes,
             fallbacks,
+            lingering: heard
+                .map(|(number, _)| *number)
+                .filter(|number| !listed.contains(number))
+                .collect(),
             topics: self.topics(standing, &numbers),
             history: facts.history,
             retention: Duration::from_secs(facts.retention_seconds),
@@ -209,20 +231,4 @@ fn node(identity: &Identity, member: &NodeConfig, is_up: bool) -> Option<Node> {
     let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().ok()?);
     let number = identity.configuration.number_of(&member.name)?;
     Some(Node { number, host, port, zone: member.zone.clone(), is_up })
-}
-
-fn sight(
-    Standing { identity, bulletins, has_caught_up, done, .. }: &Standing,
-    has_clients: bool,
-) -> Sight {
-    Sight {
-        own: bulletins.own,
-        nodes: identity.configuration.members.len(),
-        replicas: identity.layout.replicas.into(),
-        has_caught_up: *has_caught_up,
-        has_clients,
-        done: *done,
-        beats: bulletins.take_beats(),
-        heard: bulletins.take_signs_of_life(),
-    }
 }

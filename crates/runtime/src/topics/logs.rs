@@ -2,6 +2,7 @@
 //! the node has no replica.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use ledgerline_checkpoints::Manifest;
@@ -21,6 +22,7 @@ pub(crate) struct Logs {
     state: RwLock<Option<State>>,
     shown_through: AtomicU64,
     are_in_use: AtomicBool,
+    occupied_groups: RwLock<Vec<Arc<str>>>,
     pub(super) rounds: super::records::Rounds,
 }
 
@@ -85,6 +87,16 @@ impl Logs {
         state.logs.extend(kept);
         self.shown_through.store(manifest.epoch().0, SeqCst);
         self.are_in_use.fetch_or(!manifest.topics.is_empty(), SeqCst);
+        self.note_groups(manifest);
+    }
+
+    pub(super) fn note_groups(&self, manifest: &Manifest) {
+        *self.occupied_groups.write() = manifest.checkpoint.lanes[0].consumer_groups.occupied();
+    }
+
+    /// The consumer groups that have members in the newest checkpoint.
+    pub fn occupied_groups(&self) -> Vec<Arc<str>> {
+        self.occupied_groups.read().clone()
     }
 
     /// A partition's log, if this node holds it.

@@ -216,12 +216,20 @@ mod tests {
     use super::*;
 
     fn batch_of(producer: ProducerId) -> Produced {
-        let (producer_epoch, sequence, unanswered, is_oldest) = Default::default();
+        let (producer_epoch, sequence, unanswered, is_oldest, last_record) = Default::default();
         Produced {
             ticket: Ticket::FIRST,
             attempt: 0,
             partition: Partition::of_source(StreamId(0), 0),
-            stamp: Stamp { producer, producer_epoch, sequence, count: 1, unanswered, is_oldest },
+            stamp: Stamp {
+                producer,
+                producer_epoch,
+                sequence,
+                count: 1,
+                unanswered,
+                is_oldest,
+                last_record,
+            },
             newest_timestamp_ms: 0,
             expanded_bytes: 0,
             schema_ids: Vec::new(),

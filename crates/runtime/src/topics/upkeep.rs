@@ -93,6 +93,7 @@ impl Upkeep {
         if manifest.configuration != self.configuration {
             return Ok(Vec::new());
         }
+        self.logs.note_groups(&manifest);
         let catalogs = self.store.catalogs_at(&manifest, self.shard).await?;
         let (logs, room_bytes, own) = (self.logs.clone(), self.room_bytes, catalogs.clone());
         let adopt = spawn_blocking(move || logs.adopt(checkpoint, false, own, room_bytes));

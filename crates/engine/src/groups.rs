@@ -285,8 +285,8 @@ impl Duties {
         holders: &[Holder],
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        shard.timers.iter_mut().for_each(|timers| timers.handle_plan(plan.calendar));
         let now = shard.context.now;
+        shard.timers.iter_mut().for_each(|timers| timers.handle_plan(plan.calendar, now));
         let trace = shard.context.trace(epoch);
         trace.calendar = plan.calendar;
         (trace.planned, trace.time) = (Some(now), plan.time);

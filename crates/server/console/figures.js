@@ -1,6 +1,9 @@
 // Turns what each node says about itself into figures for the whole ledger.
 //
-// A shard's replicas all do the same work, so each figure takes one replica of each shard.
+// A shard's replicas all do the same work, so each figure takes one replica of each shard. A total that
+// would lack some shard is null.
+
+const HELD_UP_MS = 1000;
 
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
@@ -39,27 +42,34 @@ export function figuresOf(overview, earlier) {
   running.sort((a, b) => rank(a) - rank(b));
   const spokesmen = [...new Map(running.map((node) => [node.shard, node])).values()];
   const reports = spokesmen.map((node) => node.status);
-  const rates = spokesmen.map((node) => node.rates).filter(Boolean);
+  const isWhole = spokesmen.length === new Set(nodes.map((node) => node.shard)).size;
+  const rates = isWhole && spokesmen.every((node) => node.rates) ? spokesmen.map((node) => node.rates) : [];
   const recent = reports.map((status) => status.activity.recent_epochs).filter(Boolean);
   const slowest = recent.toSorted((a, b) => b.p99_ms - a.p99_ms)[0];
   const sources = reports.flatMap((status) => status.sources);
   // Each shard samples whole epochs, so the one that has sampled most knows best.
   const sampler = reports.toSorted((a, b) => b.activity.sampled_events - a.activity.sampled_events)[0];
+  // A node counts no event that is in a batch already, or still in its client's socket.
+  const isHeldUp = overview.results.state !== "flowing" || reports.some((status) => status.engine.waiting_ms > HELD_UP_MS);
+  const queued = isHeldUp ? null : sum(reports.map((status) => status.engine.queued_events));
+  const waiting = sources.length ? sum(sources.map((source) => source.lag_events)) || queued : queued;
+  const outputRecords = totals(reports.map((status) => Object.entries(status.output_records ?? {})));
 
   return {
     nodes,
+    isWhole,
     anyReport: reports[0],
     rate: rates.length ? sum(rates.map((rate) => rate.events)) : null,
     rejectedRate: rates.length ? sum(rates.map((rate) => rate.rejected)) : null,
     slowest,
-    waiting: sum(sources.length ? sources.map((it) => it.lag_events) : reports.map((it) => it.engine.queued_events)),
+    waiting: isWhole ? waiting : null,
     waitingMs: most(sources.map((source) => source.lag_ms)),
     checkpoint: most(reports.map((status) => status.engine.complete)),
     checkpointAgeMs: most(reports.map((status) => status.activity.checkpoint_age_ms)),
-    outputRecords: totals(reports.map((status) => Object.entries(status.output_records ?? {}))),
+    outputRecords: outputRecords.map(([name, records]) => [name, isWhole ? records : null]),
     outputRates: new Map(totals(rates.map((rate) => rate.outputs))),
     timers: reports.filter((status) => status.engine.timers).map(({ shard, engine }) => ({ shard, ...engine.timers })),
     hotKeys: sampler?.activity.hot_keys ?? [],
-    rejections: totals(reports.map((status) => Object.entries(status.activity.rejections))),
+    rejections: isWhole ? totals(reports.map((status) => Object.entries(status.activity.rejections))) : [],
   };
 }

@@ -37,11 +37,12 @@ function showVerdict(text, mood) {
 
 function showHeadlines({ anyReport, rate, rejectedRate, slowest, ...figures }) {
   say("rate", count(rate));
-  say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : rate === 0 ? "no results" : "not known yet");
+  say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : rate === 0 ? "no results" : "not known now");
   say("latency", slowest ? `${precise(slowest.p99_ms)} ms` : "–");
   say("latency-note", slowest ? `${count(slowest.events)} events an epoch, largest group ${count(slowest.largest_group)}` : "no recent epoch");
   say("lag", count(figures.waiting));
-  say("lag-note", figures.waitingMs ? `the oldest for ${span(figures.waitingMs)}` : "in the sources, without a result yet");
+  const lagNote = figures.waiting == null ? "not known while results are held up" : "in the sources, without a result yet";
+  say("lag-note", figures.waitingMs ? `the oldest for ${span(figures.waitingMs)}` : lagNote);
   say("checkpoint", anyReport ? `${span(figures.checkpointAgeMs)} ago` : "–");
   say("checkpoint-note", `at epoch ${count(figures.checkpoint)}`);
   if (rate == null) return;
@@ -108,7 +109,10 @@ function hotKeyBar({ table, key, share }) {
 function show(overview, figures) {
   const { nodes, anyReport } = figures;
   const ready = sum(nodes.map((node) => Number(node.ready)));
-  const [verdict, mood] = overview.healthy ? ["Healthy", "good"] : overview.serving ? ["Degraded", "warn"] : ["Not serving", "bad"];
+  const { state, reason } = overview.results;
+  const running = overview.healthy && state === "flowing" ? ["Healthy", "good"] : ["Degraded", "warn"];
+  const [verdict, mood] = overview.serving && state !== "stopped" ? running : ["Not serving", "bad"];
+  byId("verdict").title = reason ?? "";
   showVerdict(`${verdict} · ${ready} of ${nodes.length} ready`, mood);
   if (anyReport) say("subject", `${anyReport.application} · epoch ${count(overview.epoch)}`);
   byId("findings").replaceChildren(...overview.findings.map((finding) => make("li", finding)));
@@ -122,7 +126,7 @@ function show(overview, figures) {
   showBars("hot-keys", figures.hotKeys.map(hotKeyBar), percent, "No key stands out.");
   const stages = figures.slowest?.stages_ms.map(([stage, ms]) => [STAGE_NAMES[stage], ms]);
   showBars("stages", stages ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
-  showBars("rejections", figures.rejections, count, "None.");
+  showBars("rejections", figures.rejections, count, figures.isWhole ? "None." : "Not known while a shard is down.");
   const tables = anyReport?.state_store.tables ?? [];
   for (const choice of [byId("table"), byId("scan-table")]) {
     choice.append(...tables.slice(choice.length).map((table) => make("option", table.name)));
@@ -157,8 +161,11 @@ async function showPage(path, cursor) {
   }
 }
 
+/** Commas separate a key's columns. As in the API, %2C is a comma within one, and %25 a percent sign. */
+const escapeKey = (key) => key.split(/(,|%2C|%25)/i).map((part, index) => (index % 2 ? part : encodeURIComponent(part))).join("");
+
 async function lookUp() {
-  const [table, key] = [byId("table").value, byId("key").value].map(encodeURIComponent);
+  const [table, key] = [encodeURIComponent(byId("table").value), escapeKey(byId("key").value)];
   try {
     const members = Object.entries(await getExactly(`v1/tables/${table}/rows/${key}`));
     byId("row").replaceChildren(...members.flatMap(([name, value]) => [make("dt", name), make("dd", cellText(value))]));
@@ -169,8 +176,8 @@ async function lookUp() {
   }
 }
 
-function askForToken() {
-  if (sessionStorage.getItem("token")) say("login-note", "That token was refused.");
+function askForToken(refusal) {
+  if (sessionStorage.getItem("token")) say("login-note", refusal);
   showVerdict("Locked", "warn");
   [byId("login").hidden, byId("ledger").hidden] = [false, true];
 }
@@ -179,7 +186,10 @@ async function poll(earlier) {
   let overview;
   try {
     const response = await get("v1/overview");
-    if (response.status === 401) return askForToken();
+    if (response.status === 401) return askForToken("That token was refused.");
+    if (response.status === 403 && response.headers.has("WWW-Authenticate")) {
+      return askForToken(`That token was refused: ${(await response.json()).message}.`);
+    }
     if (!response.ok) throw new Error((await response.json()).message);
     overview = await response.json();
   } catch (error) {
@@ -207,8 +217,8 @@ byId("lookup").onsubmit = (event) => {
 };
 byId("scan").onsubmit = (event) => {
   event.preventDefault();
-  const query = new URLSearchParams({ prefix: byId("prefix").value, order: byId("order").value, limit: PAGE_ROWS });
-  showPage(`v1/tables/${encodeURIComponent(byId("scan-table").value)}/rows?${query}`);
+  const query = new URLSearchParams({ order: byId("order").value, limit: PAGE_ROWS });
+  showPage(`v1/tables/${encodeURIComponent(byId("scan-table").value)}/rows?prefix=${escapeKey(byId("prefix").value)}&${query}`);
 };
 byId("login").onsubmit = (event) => {
   event.preventDefault();

@@ -46,7 +46,7 @@ impl Replica {
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
             emitted: self.outputs.as_ref().map(|outputs| outputs.emitted()).unwrap_or_default(),
-            timers: self.shard.timers.as_ref().map(|timers| timers.report()),
+            timers: self.shard.timers.as_ref().map(|timers| timers.report(context.now)),
         }
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct Timers {
     replaced: Option<Box<dyn Iterator<Item = Timer> + Send>>,
     /// The calendar time of the newest plan. Any batch that is yet to be ordered runs no earlier.
     calendar: CalendarTime,
+    /// When that plan came.
+    planned_at: Duration,
     /// The last epoch that has written a timer.
     written: Epoch,
     /// The returned epoch and the time that the last offer was for.
@@ -67,6 +69,7 @@ impl Timers {
             unsearched: None,
             replaced: None,
             calendar,
+            planned_at: context.now,
             written: context.done,
             offered: (context.done, calendar),
             had_due: false,
@@ -74,8 +77,8 @@ impl Timers {
         })
     }
 
-    pub fn handle_plan(&mut self, calendar: CalendarTime) {
-        self.calendar = self.calendar.max(calendar);
+    pub fn handle_plan(&mut self, calendar: CalendarTime, now: Duration) {
+        (self.calendar, self.planned_at) = (self.calendar.max(calendar), now);
     }
 
     /// Takes in a row of any table that an epoch has written.
@@ -108,8 +111,10 @@ impl Timers {
         self.unsearched.as_ref().map_or(0, |writes| writes.0.len() as u64)
     }
 
-    pub fn report(&self) -> TimersReport {
-        self.earliest.report(self.calendar)
+    /// The calendar stands still in a stall, while the timers get later.
+    pub fn report(&self, now: Duration) -> TimersReport {
+        let since_ms = now.saturating_sub(self.planned_at).as_millis() as u64;
+        self.earliest.report(CalendarTime(self.calendar.0.saturating_add(since_ms)))
     }
 
     pub fn deadline(&self) -> Duration {

@@ -232,9 +232,14 @@ impl TableSchema {
 
     /// The text that [`key_from_text`](Self::key_from_text) turns into this stored key.
     pub fn key_to_text(&self, key: &[u8]) -> Result<String, RowError> {
+        Ok(self.key_to_texts(key)?.join(","))
+    }
+
+    /// Each of a stored key's columns, as text.
+    pub fn key_to_texts(&self, key: &[u8]) -> Result<Vec<String>, RowError> {
         let mut cells = Vec::new();
         self.typed.decode_key(self, key, &mut |cell| cells.push(cell.to_string()))?;
-        Ok(cells.join(","))
+        Ok(cells)
     }
 
     /// The stored key for a JSON scalar, an array of the key's columns, or an object naming them.

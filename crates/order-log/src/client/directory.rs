@@ -103,6 +103,12 @@ impl Directory {
         self.views().map(|(name, _)| name)
     }
 
+    /// The servers that did not, or have yet to.
+    pub fn silent(&self) -> Vec<String> {
+        let silent = self.servers.iter().filter(|(_, last)| !matches!(last, Some(Ok(_))));
+        silent.map(|(name, _)| name.clone()).collect()
+    }
+
     /// Whether the lane's leader is in no group with any other server.
     pub fn has_one_server(&self, lane: Lane) -> bool {
         let leads = |view: &View| matches!(view.lanes.get(&lane), Some(Some(_)));

@@ -125,6 +125,11 @@ impl Client {
         self.shared.directory.borrow().was_led_lately(lane)
     }
 
+    /// The names of the servers that do not answer this client. It notices a cut within 3 s.
+    pub fn silent_servers(&self) -> Vec<String> {
+        self.shared.directory.borrow().silent()
+    }
+
     /// The name of the server that this client takes for the lane's leader.
     pub fn leader_of(&self, lane: Lane) -> Option<String> {
         self.shared.directory.borrow().leader(lane).map(|(name, _)| name)

@@ -153,11 +153,14 @@ impl Backups {
             let Seen { report: Report { url, epoch, problem, .. }, object, .. } = seen;
             let lag_ms = seen.lag_ms();
             status.backups.push(BackupStatus { url: url.clone(), epoch: epoch.0, lag_ms });
+            let said =
+                problem.as_ref().map(|problem| format!(" Its follower last said: {problem}."));
             let message = match problem {
                 _ if lag_ms >= ALERT_FROM_LAG_MS => format!(
-                    "the backup {url} may lack the last {} s. Start `backup follow`, or see its log. \
+                    "the backup {url} may lack the last {} s.{} Start `backup follow`, or see its log. \
                      If that backup is no longer wanted, delete {object}",
-                    lag_ms / 1000
+                    lag_ms / 1000,
+                    said.unwrap_or_default()
                 ),
                 Some(problem) => format!("the backup {url} lacks a recent checkpoint: {problem}"),
                 None => continue,

@@ -247,6 +247,10 @@ impl Order for ClusterOrder {
         self.order.leader_of(lane)
     }
 
+    fn silent_servers(&self) -> Vec<String> {
+        self.order.silent_servers()
+    }
+
     fn alerts(&self) -> Vec<Alert> {
         self.order.alerts().collect()
     }

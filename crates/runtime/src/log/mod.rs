@@ -71,6 +71,11 @@ pub trait Order: Send + Sync {
         None
     }
 
+    /// The log servers that do not answer this node.
+    fn silent_servers(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// What is wrong with single servers, while the rest of the ledger goes on.
     fn alerts(&self) -> Vec<Alert> {
         Vec::new()
@@ -202,6 +207,7 @@ impl Log {
         let of_sources = self.sources.as_ref().and_then(|sources| sources.problem());
         status.problems.extend(of_sources.or_else(|| self.order.problem()));
         status.alerts.extend(self.order.alerts());
+        status.silent_log_servers = self.order.silent_servers();
         if let Some(sources) = &self.sources {
             status.alerts.extend(sources.alerts());
             (status.sources, status.kafka) = (sources.lag(), sources.kafka_times());

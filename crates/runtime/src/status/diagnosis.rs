@@ -5,7 +5,7 @@ use ledgerline_engine::{Report, Wait};
 use ledgerline_mesh::MeshReport;
 use ledgerline_support::Alert;
 
-use super::{NodeOverview, Preparation};
+use super::{LogServerOverview, NodeOverview, Preparation};
 
 /// Longer than an election in a tuned Kafka, and than any epoch of a ledger that is merely busy.
 const STALL_MS: u64 = 5000;
@@ -68,6 +68,23 @@ pub(super) fn findings(nodes: &[NodeOverview]) -> Vec<String> {
         format!("No node of shard {shard} answers, and the ledger needs one: start {names}.")
     });
     causes.chain(checkpoint_store_outage(nodes)).chain(merged_remarks(nodes)).collect()
+}
+
+/// One line for each log server that runs, and that some process does not reach.
+pub(super) fn cuts(nodes: &[NodeOverview], servers: &[LogServerOverview]) -> Vec<String> {
+    let statuses = nodes.iter().flat_map(|node| &node.status);
+    let askers = (statuses.map(|status| (&*status.name, &status.silent_log_servers)))
+        .chain(servers.iter().map(|server| (&*server.name, &server.silent_log_servers)));
+    let describe = |LogServerOverview { name, .. }: &LogServerOverview| {
+        let cut_off = askers.clone().filter(|(_, silent)| silent.contains(name));
+        let cut_off = listed(&Vec::from_iter(cut_off.map(|(asker, _)| asker)));
+        (!cut_off.is_empty()).then(|| {
+            format!(
+                "{cut_off}: cannot reach log server {name}, which runs; check the network to it"
+            )
+        })
+    };
+    servers.iter().filter(|server| server.ready).filter_map(describe).collect()
 }
 
 /// One line for an outage of the checkpoint store. Each node words its error a little differently,

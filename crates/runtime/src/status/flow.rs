@@ -1,15 +1,19 @@
-//! Whether results flow, and whether they would go on flowing through a node's restart.
+//! Whether results flow.
 
 use std::collections::BTreeMap;
 
+use ledgerline_engine::Wait;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::spares::{Lack, Lost, crews};
 use super::{LaneOverview, LogServerOverview, NodeOverview, Status};
 
-const KAFKA_ALERT: &str = "kafka_unavailable";
+pub(super) const KAFKA_ALERT: &str = "kafka_unavailable";
+const SCHEMA_ALERT: &str = "schema_awaited";
+const KEYS_ALERT: &str = "stored_keys_lost";
 /// Alerts which say that some partition's events or results wait.
-const HOLDING_ALERTS: [&str; 13] = [
+pub(super) const HOLDING_ALERTS: [&str; 15] = [
     "open_transaction",
     crate::poison::ALERT,
     "results_held",
@@ -23,6 +27,8 @@ const HOLDING_ALERTS: [&str; 13] = [
     "source_unsupported",
     "topic_lost",
     KAFKA_ALERT,
+    KEYS_ALERT,
+    SCHEMA_ALERT,
 ];
 
 /// Whether an event that came now would get its result.
@@ -47,24 +53,25 @@ impl Flow {
         if !lanes.iter().all(|lane| lane.can_spare(|_| false, servers)) {
             return Flow::Stopped("the order log cannot take batches".into());
         }
+        let working = match crews(nodes, lanes, &Lost::default()) {
+            Ok(working) => working,
+            Err(Lack::Node(first)) => {
+                return Flow::Stopped(Lack::Node(culprit(nodes).unwrap_or(first)).to_string());
+            }
+            Err(lack) => return Flow::Stopped(lack.to_string()),
+        };
         let mut shards = BTreeMap::<u16, Vec<&Status>>::new();
-        for node in nodes {
-            shards.entry(node.shard).or_default().extend(node.status.iter().filter(|_| node.ready));
-        }
+        working.iter().for_each(|status| shards.entry(status.shard).or_default().push(status));
         // One replica without a trouble is enough for its shard.
         let shard_where_all = |has_trouble: &dyn Fn(&Status) -> bool| {
             let mut troubled = shards.iter().filter(|(_, it)| it.iter().all(|it| has_trouble(it)));
             troubled.next().map(|(shard, _)| *shard)
         };
-        if let Some(shard) = shard_where_all(&|_| false) {
-            return Flow::Stopped(format!("shard {shard} has no ready node"));
-        }
         let awaits_rollout = |it: &Status| it.engine.as_ref().is_some_and(|it| it.awaits_rollout);
         if shard_where_all(&awaits_rollout).is_some() {
-            return Flow::Stopped("no build runs in every shard".into());
+            return Flow::Stopped(Lack::Build.to_string());
         }
-        let holds_back = |it: &Status| it.engine.as_ref().is_some_and(|it| it.backpressure);
-        if let Some(shard) = shard_where_all(&holds_back) {
+        if let Some(shard) = shard_where_all(&Status::holds_events_back) {
             return Flow::Partial(format!(
                 "shard {shard} holds new events back until a checkpoint is complete or results are \
                  published"
@@ -72,6 +79,16 @@ impl Flow {
         }
         if let Some(shard) = shard_where_all(&|it| it.has_alert(&[KAFKA_ALERT])) {
             return Flow::Partial(format!("shard {shard} waits for Kafka"));
+        }
+        // Only the replica that cuts a lane's batches need ask the registry.
+        let awaits_schema = |status: &Status| status.has_alert(&[SCHEMA_ALERT]);
+        let leads = |status: &Status| status.engine.iter().any(|own| !own.leading_lanes.is_empty());
+        let leader = working.iter().find(|status| leads(status) && awaits_schema(status));
+        if let Some(shard) = leader.map(|status| status.shard).or(shard_where_all(&awaits_schema)) {
+            return Flow::Partial(format!("shard {shard} waits for the schema registry"));
+        }
+        if let Some(shard) = shard_where_all(&|status| status.has_alert(&[KEYS_ALERT])) {
+            return Flow::Partial(format!("shard {shard} runs no new request with a key"));
         }
         match shard_where_all(&|it| it.has_alert(&HOLDING_ALERTS)) {
             Some(shard) => Flow::Partial(format!("some partition of shard {shard} is held")),
@@ -81,21 +98,40 @@ impl Flow {
 }
 
 impl Status {
-    fn has_alert(&self, kinds: &[&str]) -> bool {
+    pub(super) fn has_alert(&self, kinds: &[&str]) -> bool {
         self.alerts.iter().any(|alert| kinds.contains(&alert.kind.as_str()))
+    }
+
+    pub(super) fn holds_events_back(&self) -> bool {
+        self.engine.as_ref().is_some_and(|engine| engine.backpressure)
     }
 }
 
-/// Whether this node could come back from a restart, and a sibling would do all its work meanwhile.
-pub(super) fn is_safe_to_restart(node: &NodeOverview, nodes: &[NodeOverview]) -> bool {
-    let uses_store = |it: &NodeOverview| {
-        it.status.as_ref().is_some_and(|status| status.checkpoint_store_error.is_none())
-    };
-    let stands_in = |other: &NodeOverview| {
-        (other.shard == node.shard && other.name != node.name && other.ready && uses_store(other))
-            && other.status.as_ref().is_some_and(|it| !it.has_alert(&[KAFKA_ALERT]))
-    };
-    let mut statuses = nodes.iter().flat_map(|it| &it.status);
-    let is_store_damaged = statuses.any(|it| it.has_alert(&[crate::checkpoint::DAMAGE_ALERT]));
-    uses_store(node) && !is_store_damaged && nodes.iter().any(stands_in)
+/// How near a node is to being ready.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Silent,
+    WithoutReplica,
+    Unready,
+    AwaitsAnotherShard,
+    Ready,
+}
+
+/// The shard whose best node is worst off. One shard that is down makes all the others unready.
+fn culprit(nodes: &[NodeOverview]) -> Option<u16> {
+    let mut best = BTreeMap::new();
+    for node in nodes {
+        let health = match node.status.as_ref().map(|status| &status.engine) {
+            _ if node.ready => Health::Ready,
+            None => Health::Silent,
+            Some(None) => Health::WithoutReplica,
+            Some(Some(engine)) => match engine.waiting_for.first() {
+                Some(Wait::Payload(..)) => Health::AwaitsAnotherShard,
+                _ => Health::Unready,
+            },
+        };
+        let known = best.entry(node.shard).or_insert(health);
+        *known = health.max(*known);
+    }
+    best.into_iter().min_by_key(|&(_, health)| health).map(|(shard, _)| shard)
 }

@@ -9,6 +9,9 @@ mod flow;
 mod groups;
 mod order_log;
 mod overview;
+mod spares;
+#[cfg(test)]
+mod tests;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -112,6 +115,9 @@ pub struct Status {
     /// The connections to peers, on a cluster.
     #[schema(value_type = Option<Object>)]
     pub mesh: Option<MeshReport>,
+    /// The log servers that do not answer this node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_log_servers: Vec<String>,
 }
 
 impl Status {
@@ -146,6 +152,7 @@ impl Status {
             engine: None,
             state_store: None,
             mesh: None,
+            silent_log_servers: Vec::new(),
         }
     }
 

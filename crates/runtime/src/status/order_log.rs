@@ -20,6 +20,9 @@ pub struct LogServerStatus {
     /// What needs attention, but leaves it ready.
     #[serde(default)]
     pub alerts: Vec<Alert>,
+    /// The other log servers that do not answer it.
+    #[serde(default)]
+    pub silent_log_servers: Vec<String>,
 }
 
 /// One log server's answer, or its lack.
@@ -33,7 +36,7 @@ pub struct LogServerOverview {
     pub http: String,
     /// Whether it counts toward the majority of all its lanes, and has no problem.
     pub ready: bool,
-    /// Whether it runs, and every lane would keep its majority if it stopped now.
+    /// Whether it runs, and without it every lane would keep a majority that the nodes reach.
     pub safe_to_restart: bool,
     /// Why it could not be asked.
     pub error: Option<String>,
@@ -42,6 +45,8 @@ pub struct LogServerOverview {
     pub status: Option<ServerStatus>,
     /// What needs attention there, but leaves it ready.
     pub alerts: Vec<Alert>,
+    /// The other log servers that do not answer it.
+    pub silent_log_servers: Vec<String>,
 }
 
 /// One lane's Raft group.
@@ -70,6 +75,8 @@ pub struct LaneOverview {
 impl LogServerOverview {
     pub(super) fn new(server: &LogServerConfig, answer: anyhow::Result<LogServerStatus>) -> Self {
         let alerts = answer.iter().flat_map(|it| it.alerts.clone()).collect();
+        let silent_log_servers =
+            answer.iter().flat_map(|own| own.silent_log_servers.clone()).collect();
         let answer = answer.map(|it| it.server);
         let explain =
             |error: &anyhow::Error| format!("cannot ask {}: {}", server.http, error.root_cause());
@@ -82,7 +89,13 @@ impl LogServerOverview {
             error: answer.as_ref().err().map(explain),
             status: answer.ok(),
             alerts,
+            silent_log_servers,
         }
+    }
+
+    fn is_in_touch_with(&self, other: &LogServerOverview) -> bool {
+        !self.silent_log_servers.contains(&other.name)
+            && !other.silent_log_servers.contains(&self.name)
     }
 
     fn lane(&self, lane: u16) -> Option<&LaneStatus> {
@@ -118,7 +131,8 @@ impl LaneOverview {
         self.leader.is_some() && 2 * self.counting.len() > self.members.len()
     }
 
-    /// Whether a majority that counts, and has room, would be left without the servers that are lost.
+    /// Whether, without the servers that are lost, one would be in touch with a majority that counts
+    /// and has room.
     pub(super) fn can_spare(
         &self,
         is_lost: impl Fn(&LogServerOverview) -> bool,
@@ -126,7 +140,12 @@ impl LaneOverview {
     ) -> bool {
         let others = servers.iter().filter(|it| !is_lost(it) && self.counting.contains(&it.name));
         let with_room = others.filter(|it| it.status.as_ref().is_some_and(|it| !it.disk_full));
-        self.leader.is_some() && 2 * with_room.count() > self.members.len()
+        let left = Vec::from_iter(with_room);
+        let could_lead = |server: &&LogServerOverview| {
+            2 * left.iter().filter(|other| server.is_in_touch_with(other)).count()
+                > self.members.len()
+        };
+        self.leader.is_some() && left.iter().any(could_lead)
     }
 
     /// Whether it has a leader, and all its members count.

@@ -17,8 +17,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use super::diagnosis::findings;
-use super::flow::{Flow, is_safe_to_restart};
+use super::diagnosis::{cuts, findings};
+use super::flow::Flow;
+use super::spares::{Lost, crews, is_safe_to_restart};
 use super::{
     LaneOverview, LogServerOverview, LogServerStatus, Status, ZoneOverview, accepted, addressed_to,
     credentials, order_log,
@@ -209,7 +210,7 @@ impl Overview {
         Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), (0, 0), 0)
     }
 
-    fn of(
+    pub(super) fn of(
         mut nodes: Vec<NodeOverview>,
         mut log_servers: Vec<LogServerOverview>,
         (lanes, in_use): (u16, u16),
@@ -219,7 +220,9 @@ impl Overview {
         let alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
         let mut alerts = alerts.chain(log_servers.iter().flat_map(|it| &it.alerts));
         let can_reconnect = alerts.all(|it| it.kind != credentials::EXPIRED);
-        let safe = Vec::from_iter(nodes.iter().map(|node| is_safe_to_restart(node, &nodes)));
+        let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
+        let (used, unused) = lanes.split_at(in_use.into());
+        let safe = Vec::from_iter(nodes.iter().map(|node| is_safe_to_restart(node, &nodes, used)));
         for (node, is_safe) in nodes.iter_mut().zip(safe) {
             node.safe_to_restart = is_safe
                 && can_reconnect
@@ -227,15 +230,16 @@ impl Overview {
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }
         let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
-        let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
+        let is_stopped = crews(&nodes, used, &Lost::default()).is_err();
         for index in 0..log_servers.len() {
             let LogServerOverview { name, status, alerts, .. } = &log_servers[index];
+            let lost = Lost { log_servers: vec![name], ..Lost::default() };
             log_servers[index].safe_to_restart = status.is_some()
+                && (is_stopped || crews(&nodes, used, &lost).is_ok())
                 && can_reconnect
                 && credentials::can_start(alerts)
                 && lanes.iter().all(|lane| lane.can_spare(|it| it.name == *name, &log_servers));
         }
-        let (used, unused) = lanes.split_at(in_use.into());
         let is_log_whole = log_servers.iter().all(|it| it.ready)
             && lanes.iter().all(|lane| lane.is_whole() && lane.assigned >= replication);
         Overview {
@@ -248,6 +252,7 @@ impl Overview {
             kafka: KafkaTimes::merged(nodes.iter().flat_map(|it| &it.status).map(|it| &it.kafka)),
             findings: [
                 order_log::findings(&log_servers, (used, unused), replication),
+                cuts(&nodes, &log_servers),
                 findings(&nodes),
             ]
             .concat(),
@@ -260,7 +265,7 @@ impl Overview {
 }
 
 impl NodeOverview {
-    fn new(node: &NodeConfig, answer: anyhow::Result<Status>) -> NodeOverview {
+    pub(super) fn new(node: &NodeConfig, answer: anyhow::Result<Status>) -> NodeOverview {
         let explain = |error: &anyhow::Error| {
             // The node's folder may be on this machine, and say why the node is down.
             let crash = crate::poison::last_crash(&node.dir);

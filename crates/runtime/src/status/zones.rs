@@ -7,14 +7,15 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::order_log::listed;
+use super::spares::{Lack, Lost, check_spared};
 use super::{LaneOverview, LogServerOverview, NodeOverview};
 
-/// One zone. Kafka and the checkpoint store are not counted.
+/// One zone. Kafka, the checkpoint store and a backup's follower are not counted.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ZoneOverview {
     /// Its name.
     pub name: String,
-    /// Whether every shard has a ready node outside it, and every lane in use a majority.
+    /// Whether the nodes outside it could do all the work, and every lane in use would keep a majority.
     pub loss_is_borne: bool,
     /// Why it is not, if it is not.
     pub reason: Option<String>,
@@ -47,10 +48,16 @@ fn reason(
         return Some(format!("{name} names no zone, and may stand in this one"));
     }
     let is_inside = |own: &Option<String>| own.as_deref() == Some(zone);
-    let served = nodes.iter().filter(|it| it.ready && !is_inside(&it.zone)).map(|it| it.shard);
-    let served = BTreeSet::from_iter(served);
-    let shard = nodes.iter().map(|node| node.shard).find(|shard| !served.contains(shard));
-    let shard = shard.map(|shard| format!("shard {shard} has no ready node outside it"));
+    let lost = Lost {
+        nodes: nodes.iter().filter(|node| is_inside(&node.zone)).map(|node| &*node.name).collect(),
+        log_servers: (servers.iter().filter(|server| is_inside(&server.zone)))
+            .map(|server| &*server.name)
+            .collect(),
+    };
+    let shard = check_spared(nodes, lanes, &lost).err().map(|lack| match lack {
+        Lack::Node(_) | Lack::Build => format!("{lack} outside it"),
+        _ => format!("without it, {lack}"),
+    });
 
     let needy = || lanes.iter().filter(|lane| !lane.can_spare(|it| is_inside(&it.zone), servers));
     let is_misplaced = |lane: &LaneOverview| {

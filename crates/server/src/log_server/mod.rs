@@ -49,7 +49,8 @@ pub async fn run(
         )
     })?;
     let (started, is_log_new) = (Arc::new(OnceLock::new()), Arc::<AtomicBool>::default());
-    let router = routes::router(own, started.clone(), is_log_new.clone());
+    let peers = Arc::new(OnceLock::new());
+    let router = routes::router(own, (started.clone(), peers.clone()), is_log_new.clone());
     let known_ledger = Arc::new(OnceLock::new());
     let serve = http::serve_routes(
         listener,
@@ -82,12 +83,18 @@ pub async fn run(
     let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));
     tracing::info!("log server {name} is at {address}");
     let server = started.get_or_init(|| server);
+    // Followers never talk to each other, so only asking shows whether they could elect a leader.
+    let client = config.log_client(ledger)?;
+    let peers = peers.get_or_init(|| client);
     let follow = async {
         loop {
             let in_use = store.store();
             let follow = follow_servers(&config.log_servers, &in_use, |servers| {
                 is_log_new.store(servers.is_none(), Relaxed);
-                servers.inspect(|servers| server.configure(servers));
+                if let Some(servers) = servers {
+                    server.configure(&servers);
+                    peers.configure(&servers);
+                }
             });
             tokio::select! {
                 never = follow => return never,

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledgerline_config::LogServerConfig;
-use ledgerline_order_log::{LaneStatus, Role, Server, ServerStatus};
+use ledgerline_order_log::{Client, LaneStatus, Role, Server, ServerStatus};
 use ledgerline_runtime::metrics::add_common;
 use ledgerline_runtime::status::{LogServerStatus, credentials, log_server_trouble};
 use prometheus_client::encoding::text;
@@ -29,6 +29,7 @@ type Labels = [(&'static str, u64); 1];
 struct Shared {
     name: Arc<str>,
     server: Arc<OnceLock<Server>>,
+    peers: Arc<OnceLock<Client>>,
     is_log_new: Arc<AtomicBool>,
 }
 
@@ -47,7 +48,7 @@ impl Shared {
 
 pub(super) fn router(
     LogServerConfig { name, dir, .. }: &LogServerConfig,
-    server: Arc<OnceLock<Server>>,
+    (server, peers): (Arc<OnceLock<Server>>, Arc<OnceLock<Client>>),
     is_log_new: Arc<AtomicBool>,
 ) -> Router {
     Router::new()
@@ -56,11 +57,17 @@ pub(super) fn router(
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route("/v1/probe", post(probe).layer(Probed::new(name, dir)))
-        .with_state(Shared { name: name.as_str().into(), server, is_log_new })
+        .with_state(Shared { name: name.as_str().into(), server, peers, is_log_new })
 }
 
 async fn status(State(shared): State<Shared>) -> Json<LogServerStatus> {
-    Json(LogServerStatus { server: shared.status(), alerts: credentials::alerts() })
+    let mut silent_log_servers = shared.peers.get().map_or_else(Vec::new, Client::silent_servers);
+    silent_log_servers.retain(|name| **name != *shared.name);
+    Json(LogServerStatus {
+        server: shared.status(),
+        alerts: credentials::alerts(),
+        silent_log_servers,
+    })
 }
 
 async fn readiness(State(shared): State<Shared>) -> (StatusCode, String) {

@@ -245,6 +245,10 @@ impl OrderLog {
         self.client.leader_of(lane.0)
     }
 
+    pub(super) fn silent_servers(&self) -> Vec<String> {
+        self.client.silent_servers()
+    }
+
     pub(super) fn clocks(&self) -> Vec<(String, u64)> {
         self.client.clocks()
     }

@@ -50,7 +50,7 @@ pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
 
 /// How many bytes [`put_row`] appends.
 #[inline]
-pub(crate) fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
+pub fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
     let varint_bytes = |number: usize| (number | 1).ilog2() as usize / 7 + 1;
     let value_bytes = value.map_or(1, |value| varint_bytes(value.len() + 1) + value.len());
     varint_bytes(key.len()) + key.len() + value_bytes

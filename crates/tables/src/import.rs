@@ -1,9 +1,8 @@
 //! Loading starting tables into epoch 0's bases, a table at a time, by an external sort.
 //!
 //! The first pass parses the file and deals its rows into temporary files, one for each range of
-//! slots. The ranges are cut so that each fits in memory. The second pass sorts each range, which
-//! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
-//! ranges that it had uploaded.
+//! slots. The second pass sorts each range, which brings any repeated key together, and uploads it.
+//! A load that was interrupted leaves out the ranges that it had uploaded.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -13,9 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema};
-use ledgerline_checkpoints::{
-    CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, rows_in,
-};
+use ledgerline_checkpoints::{CheckpointStore, StagedTable, StartingTables, block_on};
 use ledgerline_protocol::Layout;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -219,8 +216,8 @@ impl<'a> TableFile<'a> {
 
         progress.set_message(format!("sorting {}", self.table.name()));
         let share = self.bytes / spill.ranges.len() as u64;
-        workers::run(workers::cores(), spill.ranges.into_iter(), |sorter, range| {
-            self.upload(range, staged, sorter).inspect(|()| progress.inc(share))
+        workers::run(workers::cores(), spill.ranges.into_iter(), |(): &mut (), range| {
+            self.upload(range, staged).inspect(|()| progress.inc(share))
         })?;
         Ok(tables.add(staged, &ranges)?)
     }
@@ -284,20 +281,16 @@ impl<'a> TableFile<'a> {
         Ok(value)
     }
 
-    fn upload(
-        &self,
-        range: SpilledRange,
-        staged: &StagedTable,
-        sorter: &mut SlotSorter,
-    ) -> Result<()> {
+    fn upload(&self, range: SpilledRange, staged: &StagedTable) -> Result<()> {
         let slots = range.slots.clone();
-        let mut writer = staged.writer(&slots);
-        for mut rows in range.read_by_slot()? {
-            if let Some(key) = sorter.sort(&mut rows) {
-                return Err(self.locate_repeat(&key).unwrap_or_else(|error| error));
+        let (mut writer, mut last_key) = (staged.writer(&slots), Vec::new());
+        range.visit_sorted(|(key, value)| {
+            if key == last_key {
+                return Err(self.locate_repeat(key).unwrap_or_else(|error| error));
             }
-            rows_in(&rows).try_for_each(|(key, value)| writer.push(key, value))?;
-        }
+            key.clone_into(&mut last_key);
+            Ok(writer.push(key, value)?)
+        })?;
         Ok(staged.record(&slots, writer)?)
     }
 

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{IndexSchema, LedgerTime, SLOTS, TableId, TableSchema};
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, IndexBase, Indexer, Indexing, LayerWriter, Manifest,
-    Piece, SlotSorter, StagedTable, StartingTables, block_on, rows_in,
+    CheckpointStore, CheckpointStoreError, IndexBase, Indexer, Indexing, Manifest, Piece,
+    StagedTable, StartingTables, block_on,
 };
 use ledgerline_protocol::Layout;
 
@@ -39,6 +39,14 @@ struct Repeats {
     count: u64,
     /// The keys of some. They are the lowest, so that every builder names the same.
     named: BTreeSet<String>,
+}
+
+/// The entries that have come in a row with one key.
+#[derive(Default)]
+struct SameKey {
+    key: Vec<u8>,
+    count: usize,
+    first_entries: [Vec<u8>; NAMED],
 }
 
 struct Builder<'a> {
@@ -145,7 +153,7 @@ impl<'a> Builder<'a> {
             buffers.drain(..).try_for_each(|mut buffer| spill.flush(&mut buffer))?;
             let sort = |state: &mut _, range| self.sort(range, target, state);
             let states = workers::run(self.threads, spill.ranges.into_iter(), sort)?;
-            self.check_unique(states.into_iter().map(|(_, repeats)| repeats))
+            self.check_unique(states.into_iter())
         };
         build().with_context(|| format!("index {} cannot be built", self.index.name()))
     }
@@ -174,46 +182,48 @@ impl<'a> Builder<'a> {
     }
 
     /// Sorts a range's entries and writes them, unless two have one key.
-    fn sort(
-        &self,
-        range: SpilledRange,
-        target: Target,
-        (sorter, repeats): &mut (SlotSorter, Repeats),
-    ) -> Result<()> {
+    fn sort(&self, range: SpilledRange, target: Target, repeats: &mut Repeats) -> Result<()> {
         let slots = range.slots.clone();
-        let mut by_slot = range.read_by_slot()?;
-        for entries in &mut by_slot {
-            if sorter.sort(entries).is_some() {
-                self.note_repeats(entries, repeats);
-            }
-        }
-        let fill = |mut writer: LayerWriter| {
-            let mut entries = by_slot.iter().flat_map(|entries| rows_in(entries));
-            entries.try_for_each(|(key, entry)| writer.push(key, entry)).map(|()| writer)
+        let mut writer = match target {
+            Target::Staged(to) if repeats.count == 0 => Some(to.writer(&slots)),
+            Target::Base(to) if repeats.count == 0 => Some(to.writer()),
+            _ => None,
         };
-        match target {
-            Target::Staged(to) if repeats.count == 0 => {
-                to.record(&slots, fill(to.writer(&slots))?)?
+        let mut same = SameKey::default();
+        range.visit_sorted(|(key, entry)| {
+            if key == same.key {
+                writer = None;
+            } else {
+                self.note_repeat(&same, repeats);
+                key.clone_into(&mut same.key);
+                same.count = 0;
             }
-            Target::Base(to) if repeats.count == 0 => to.record(&slots, fill(to.writer())?)?,
+            if let Some(kept) = same.first_entries.get_mut(same.count) {
+                entry.unwrap_or_default().clone_into(kept);
+            }
+            same.count += 1;
+            Ok(writer.iter_mut().try_for_each(|writer| writer.push(key, entry))?)
+        })?;
+        self.note_repeat(&same, repeats);
+        match (target, writer) {
+            (Target::Staged(to), Some(writer)) => to.record(&slots, writer)?,
+            (Target::Base(to), Some(writer)) => to.record(&slots, writer)?,
             _ => {}
         }
         Ok(())
     }
 
-    fn note_repeats(&self, entries: &[u8], repeats: &mut Repeats) {
-        let mut entries = Vec::from_iter(rows_in(entries));
-        entries.sort_unstable();
-        for same in entries.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() > 1) {
-            let keys =
-                same.iter().take(NAMED).filter_map(|&(_, entry)| IndexSchema::key_in(entry?));
-            let mut keys = Vec::from_iter(keys.map(|key| self.show(key)));
-            keys.extend((same.len() > NAMED).then(|| format!("and {} more", same.len() - NAMED)));
-            repeats.count += 1;
-            repeats.named.insert(keys.join(", "));
-            if repeats.named.len() > NAMED {
-                repeats.named.pop_last();
-            }
+    fn note_repeat(&self, SameKey { count, first_entries, .. }: &SameKey, repeats: &mut Repeats) {
+        if *count < 2 {
+            return;
+        }
+        let keys = first_entries.iter().take(*count).filter_map(|entry| IndexSchema::key_in(entry));
+        let mut keys = Vec::from_iter(keys.map(|key| self.show(key)));
+        keys.extend((*count > NAMED).then(|| format!("and {} more", count - NAMED)));
+        repeats.count += 1;
+        repeats.named.insert(keys.join(", "));
+        if repeats.named.len() > NAMED {
+            repeats.named.pop_last();
         }
     }
 

@@ -17,7 +17,9 @@ mod out_folder;
 mod parquet_columns;
 mod parquet_writer;
 mod read;
+mod scratch;
 mod snapshot;
+mod sort;
 mod spill;
 mod workers;
 

@@ -15,9 +15,10 @@ use super::columns::{self, Source};
 use super::parquet_field::Field;
 use crate::parquet_writer::EXPORT_LABEL;
 
-const BATCH_ROWS: usize = 4096;
+/// A row may have 64 KiB, however little of the file it takes.
+const BATCH_ROWS: usize = 256;
 /// One row may have tens of thousands of items.
-const BATCH_ROWS_WITH_LISTS: usize = 64;
+const BATCH_ROWS_WITH_LISTS: usize = 8;
 /// pandas saves an index that has no name as `__index_level_0__`.
 const PANDAS_INDEX: &str = "__index_level_";
 const MISCOUNTED: &str =

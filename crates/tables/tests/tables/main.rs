@@ -1,6 +1,8 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
 mod array_keys;
+#[cfg(target_os = "linux")]
+mod memory;
 mod merged_meanwhile;
 mod ordinary_files;
 mod own_exports;

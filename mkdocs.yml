@@ -94,6 +94,7 @@ nav:
           - reference/change-feed.md
           - reference/schemas.md
       - Operations:
+          - reference/status.md
           - reference/metrics.md
           - reference/alerts.md
           - reference/runbooks.md

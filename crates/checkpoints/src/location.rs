@@ -18,6 +18,7 @@ use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
+use super::refusals::CleaningConnector;
 use super::{CheckpointStoreError, DATA, Result, folder};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -148,6 +149,7 @@ fn open_s3(
 
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let mut builder = AmazonS3Builder::from_env()
+        .with_http_connector(CleaningConnector)
         .with_bucket_name(bucket)
         .with_skip_signature(config.anonymous)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
@@ -204,6 +206,7 @@ fn open_other(
     let endpoint = config.endpoint.iter();
     Ok(if cloud == "gs" {
         let builder = GoogleCloudStorageBuilder::from_env()
+            .with_http_connector(CleaningConnector)
             .with_bucket_name(bucket)
             .with_skip_signature(config.anonymous)
             .with_disable_bulk_delete(true)
@@ -216,6 +219,7 @@ fn open_other(
         ))
     } else {
         let builder = MicrosoftAzureBuilder::from_env()
+            .with_http_connector(CleaningConnector)
             .with_container_name(bucket)
             .with_skip_signature(config.anonymous)
             .with_retry(retry());

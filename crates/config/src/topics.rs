@@ -59,7 +59,8 @@ impl Config {
         }
         let login = self.security.tokens.as_ref().map(|tokens| {
             let token = tokens.least(role)?;
-            let password = Renewed::secret("a token", Vec::new(), move || Ok(token.clone()))?;
+            let purpose = format!("the {role:?} token of {tokens:?}");
+            let password = Renewed::secret(&purpose, Vec::new(), move || Ok(token.clone()))?;
             anyhow::Ok(Login { mechanism: Mechanism::Plain, username: "token".into(), password })
         });
         let tls = self.security.http.as_ref().map(|files| TlsFiles::trusting(files.ca.clone()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};
-use ledgerline_config::security::{Grant, Role};
+use ledgerline_config::security::{Grant, GroupUse, Role};
 use ledgerline_protocol::topics::PartitionId;
 use uuid::Uuid;
 
@@ -67,11 +67,13 @@ impl Rights {
     }
 
     pub fn check_group(&self, group: &str) -> Result<(), ResponseError> {
-        let is_under =
-            |stream: &String| group.strip_prefix(stream).is_some_and(|it| it.starts_with('.'));
+        self.check_use(GroupUse::Look, group)
+    }
+
+    pub fn check_use(&self, wanted: GroupUse, group: &str) -> Result<(), ResponseError> {
         if !(1..=MOST_NAME_BYTES).contains(&group.len()) {
             Err(ResponseError::InvalidGroupId)
-        } else if self.grant.streams.as_ref().is_some_and(|streams| !streams.iter().any(is_under)) {
+        } else if !self.grant.allows(wanted, group) {
             Err(ResponseError::GroupAuthorizationFailed)
         } else {
             Ok(())
@@ -93,7 +95,7 @@ pub(crate) enum Login {
 impl Login {
     /// Without tokens, anybody may do everything.
     pub fn new(tokens: Option<&Gatekeeper>) -> Login {
-        let grant = Grant { role: Role::Admin, streams: None };
+        let grant = Grant::of(Role::Admin);
         match tokens {
             None => Login::Granted(Arc::new(Rights { grant, token: Vec::new() })),
             Some(_) => Login::Stranger,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_config::SchemaRegistryConfig;
 use ledgerline_protocol::schemas::Resolution;
-use ledgerline_security::{Renewed, Secret};
+use ledgerline_security::{Renewed, Secret, without_secrets};
 use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -173,7 +173,9 @@ impl Registry {
     ) -> Result<Answer<T>> {
         let registry = format!("the schema registry at {}", self.url);
         let silent = || format!("{registry} does not answer");
-        let mut response = request.send().await.with_context(silent)?;
+        let request = request.build()?;
+        let login = request.headers().get("authorization").cloned();
+        let mut response = self.http.execute(request).await.with_context(silent)?;
         let (status, mut body) = (response.status(), Vec::new());
         while body.len() <= *room_bytes
             && let Some(chunk) = response.chunk().await.with_context(silent)?
@@ -185,7 +187,12 @@ impl Registry {
                 Ok(it) if status == StatusCode::NOT_FOUND && NOT_FOUND.contains(&it.error_code) => {
                     Ok(Answer::NotFound)
                 }
-                Ok(it) => bail!("{registry} answers {status}: {:.1000}", it.message),
+                Ok(Refusal { message, .. }) => {
+                    let password = self.login.as_ref().map(|(_, password)| password.current());
+                    let sent = login.iter().flat_map(|header| header.to_str());
+                    let sent = sent.chain(password.as_deref().map(Secret::expose));
+                    bail!("{registry} answers {status}: {:.1000}", without_secrets(&message, sent))
+                }
                 Err(_) => bail!("{registry} answers {status}"),
             };
         }

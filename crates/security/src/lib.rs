@@ -23,7 +23,7 @@ mod test_files;
 mod tls;
 
 pub use renewal::Renewed;
-pub use secret::{Secret, SecretSource};
+pub use secret::{Secret, SecretSource, without_secrets};
 pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, move_to, split};
 pub use strangers::Strangers;
 pub use test_files::TestFiles;

@@ -84,7 +84,16 @@ impl<T: Send + Sync + 'static> Renewed<T> {
         files: Vec<PathBuf>,
         load: impl Fn() -> Result<T> + Send + Sync + 'static,
     ) -> Result<Renewed<T>> {
-        Self::watch(purpose, files, move |_| Ok((load()?, Vec::new())))
+        Self::successive(purpose, files, move |_| load())
+    }
+
+    /// As [`Self::secret`], for a `load` that judges a renewal by the value in use.
+    pub fn successive(
+        purpose: &str,
+        files: Vec<PathBuf>,
+        load: impl Fn(Option<&T>) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Renewed<T>> {
+        Self::watch(purpose, files, move |in_use| Ok((load(in_use)?, Vec::new())))
     }
 
     pub(crate) fn watch(

@@ -223,3 +223,24 @@ async fn a_secret_whose_file_is_emptied_or_gone_stays_in_use() {
     eventually("it is renewed", async || secret.current().expose() == "second").await;
     assert!(!says(""));
 }
+
+#[tokio::test]
+async fn a_secret_whose_file_is_cut_short_stays_in_use() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("secret");
+    fs::write(&file, "password\n").unwrap();
+    let secret = SecretSource::File(file.clone()).renewed().unwrap();
+    fs::File::options().write(true).open(&file).unwrap().set_len(4).unwrap();
+    eventually("it is refused", async || {
+        assert_eq!(secret.current().expose(), "password");
+        renewal::report().refusals.contains_key(file.to_str().unwrap())
+    })
+    .await;
+}
+
+#[test]
+fn a_secret_is_taken_out_of_an_answer_even_if_that_escapes_or_shortens_it() {
+    let answer = "ü: FwoGZXIvYXdz%2FEBYaDHqa0A is not FwoGZXIvYX, nor pw";
+    let shown = ledgerline_security::without_secrets(answer, ["FwoGZXIvYXdz/EBYaDHqa0A", "pw", ""]);
+    assert_eq!(shown, "ü: <secret>%2F<secret> is not <secret>, nor <secret>");
+}

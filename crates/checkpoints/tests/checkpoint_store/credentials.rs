@@ -24,6 +24,7 @@ struct Rig {
 struct Keys {
     valid: Vec<&'static str>,
     last_used: Option<&'static str>,
+    explanation: &'static str,
 }
 
 async fn serve(listener: TcpListener, keys: Arc<Mutex<Keys>>) {
@@ -38,7 +39,11 @@ async fn serve(listener: TcpListener, keys: Arc<Mutex<Keys>>) {
         let used = keys.lock().valid.iter().copied().find(has_signed);
         keys.lock().last_used = used;
         let status = if used.is_some() { "404 Not Found" } else { "403 Forbidden" };
-        let answer = format!("HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+        let body = keys.lock().explanation;
+        let length = body.len();
+        let answer = format!(
+            "HTTP/1.1 {status}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
+        );
         socket.write_all(answer.as_bytes()).await.unwrap();
     }
 }
@@ -61,7 +66,7 @@ impl Rig {
         );
         let file = dir.path().join("ledgerline.toml");
         fs::write(&file, text).unwrap();
-        let keys = Arc::new(Mutex::new(Keys { valid, last_used: None }));
+        let keys = Arc::new(Mutex::new(Keys { valid, last_used: None, explanation: "" }));
         tokio::spawn(serve(listener, keys.clone()));
         let store = CheckpointStore::open(&CheckpointsConfig::load(&file).unwrap()).unwrap();
         Rig { dir, store, keys }
@@ -104,4 +109,19 @@ async fn a_renewed_key_is_not_used_while_the_store_refuses_it() {
     rig.ask_until("the refusal is reported", Rig::has_refusal).await;
     rig.keys.lock().valid.push("new");
     rig.ask_until("the new key is used", |it| it.has_used("new") && !it.has_refusal()).await;
+}
+
+#[tokio::test]
+async fn no_error_holds_a_session_token_that_the_store_repeats() {
+    let rig = Rig::open(Vec::new()).await;
+    for explanation in [
+        "<Error><Code>Expired</Code><Token-0>old-token</Token-0><Bytes>6f 6c 64</Bytes></Error>",
+        "<Error><Code>Expired</Code><Message>old-token is too old</Message></Error>",
+        r#"{"code": "Expired", "token": "old-token"}"#,
+    ] {
+        rig.keys.lock().explanation = explanation;
+        let error = rig.store.identity().await.err().unwrap().to_string();
+        assert!(error.contains("Expired"), "{error}");
+        assert!(!error.contains("old-token") && !error.contains("6f 6c"), "{error}");
+    }
 }

@@ -3,20 +3,24 @@
 //! A port beyond loopback must be secured, unless the configuration says in so many words that it
 //! need not be. Files are read by whoever needs them, so a machine holds only its own secrets.
 
-use std::collections::BTreeSet;
+mod grants;
+mod token_files;
+
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_security::{Acceptor, Renewed, Secret, SecretSource, TestFiles, TlsFiles};
+use ledgerline_security::{Acceptor, Renewed, Secret, SecretSource, TestFiles, TlsFiles, renewal};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
+
+pub use self::grants::{Grant, GroupUse};
+use self::token_files::TokenFile;
 
 /// How every error about a missing protection ends.
 pub(crate) const OR_ALLOW: &str =
     "or, on a network that you trust, set `allow_insecure_network = true` in [security]";
-const LEAST_TOKEN_BYTES: usize = 16;
 
 /// How the nodes' ports are protected. By default they are not, and stay on loopback.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,37 +62,50 @@ pub struct Tokens {
 pub struct LimitedTokens {
     /// The streams' names.
     pub streams: Vec<String>,
+    /// Consumer groups of any name that these tokens may use. No other token but `admin` may then
+    /// join them or move their offsets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
     /// May consume those streams' events and results, and look up their outcomes.
     pub read: Option<SecretSource>,
     /// May also send events to them.
     pub write: Option<SecretSource>,
 }
 
-/// What a token allows, and where.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Grant {
-    /// At a Kafka port, `Read` may consume, `Write` may produce too, and `Metrics` cannot log in.
-    pub role: Role,
-    /// If given, only these streams, and only the consumer groups whose names begin with one of
-    /// these and a dot. Otherwise such a token could move the offsets of other streams' consumers.
-    pub streams: Option<BTreeSet<String>>,
+/// A client of the nodes' HTTP API that follows renewals of its token and its authority.
+pub struct RenewedClient {
+    security: SecurityConfig,
+    role: Role,
+    /// With the count of renewals at which it was made.
+    kept: Mutex<Option<(u64, reqwest::Client)>>,
 }
 
-impl Grant {
-    /// Whether it holds for this stream.
-    pub fn covers(&self, stream: &str) -> bool {
-        self.streams.as_ref().is_none_or(|streams| streams.contains(stream))
+impl RenewedClient {
+    /// One that may do what `role` allows. It reads no file before its first use.
+    pub fn new(security: SecurityConfig, role: Role) -> RenewedClient {
+        RenewedClient { security, role, kept: Mutex::default() }
+    }
+
+    /// The client for the next request.
+    pub fn current(&self) -> Result<reqwest::Client> {
+        let mut kept = self.kept.lock().unwrap_or_else(PoisonError::into_inner);
+        let renewals = renewal::count();
+        Ok(match &mut *kept {
+            Some((count, client)) if *count == renewals => client.clone(),
+            stale => stale.insert((renewals, self.security.client(self.role)?.build()?)).1.clone(),
+        })
     }
 }
 
 /// Every token with its grant. The tokens follow their files.
 #[derive(Clone)]
-pub struct Keyring(Arc<[(Renewed<Vec<Secret>>, Grant)]>);
+pub struct Keyring(Arc<[(Renewed<TokenFile>, Grant)]>);
 
 impl Keyring {
     /// A token that is listed several times gets its highest role, on all streams if it has that.
     pub fn grant_of(&self, token: &[u8]) -> Option<&Grant> {
-        let holds = |all: &Renewed<Vec<Secret>>| all.current().iter().any(|it| it.matches(token));
+        let holds =
+            |all: &Renewed<TokenFile>| all.current().tokens().iter().any(|it| it.matches(token));
         let grants = self.0.iter().filter(|(all, _)| holds(all)).map(|(_, grant)| grant);
         grants.max_by_key(|grant| (grant.role, grant.streams.is_none()))
     }
@@ -204,17 +221,21 @@ impl SecurityConfig {
 impl Tokens {
     /// Reads them all.
     pub fn renewed(&self) -> Result<Keyring> {
-        let unlimited =
-            self.sources().map(|(role, source)| (Grant { role, streams: None }, source));
-        let limited = self.limited.iter().flat_map(|LimitedTokens { streams, read, write }| {
-            [(Role::Read, read), (Role::Write, write)].into_iter().filter_map(|(role, source)| {
-                let streams = Some(streams.iter().cloned().collect());
-                Some((Grant { role, streams }, source.as_ref()?))
+        let unlimited = self.sources().map(|(role, source)| (self.grant(role, None), source));
+        let limited = self.limited.iter().flat_map(|limits| {
+            let sources = [(Role::Read, &limits.read), (Role::Write, &limits.write)].into_iter();
+            sources.filter_map(|(role, source)| {
+                Some((self.grant(role, Some(limits)), source.as_ref()?))
             })
         });
-        let read = |(grant, source): (Grant, _)| Ok((renewed_tokens(grant.role, source)?, grant));
+        let read =
+            |(grant, source): (Grant, _)| Ok((TokenFile::renewed(grant.role, source)?, grant));
         let all: Arc<[_]> = unlimited.chain(limited).map(read).collect::<Result<_>>()?;
         ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
+        ensure!(
+            all.iter().any(|(file, _)| !file.current().tokens().is_empty()),
+            "every file of [security.tokens] is empty; `openssl rand -hex 24` makes a token"
+        );
         Ok(Keyring(all))
     }
 
@@ -222,8 +243,15 @@ impl Tokens {
     pub(crate) fn least(&self, needed: Role) -> Result<Secret> {
         let mut first_failure = None;
         for (role, source) in self.sources().filter(|(role, _)| *role >= needed) {
-            match renewed_tokens(role, source) {
-                Ok(tokens) => return Ok(tokens.current()[0].clone()),
+            let first = |file: Renewed<TokenFile>| {
+                file.current()
+                    .tokens()
+                    .first()
+                    .cloned()
+                    .with_context(|| format!("{source} is empty"))
+            };
+            match TokenFile::renewed(role, source).and_then(first) {
+                Ok(token) => return Ok(token),
                 Err(error) => first_failure = first_failure.or(Some(error)),
             }
         }
@@ -242,24 +270,4 @@ impl Tokens {
         ];
         all.into_iter().filter_map(|(role, source)| Some((role, source.as_ref()?)))
     }
-}
-
-fn renewed_tokens(role: Role, source: &SecretSource) -> Result<Renewed<Vec<Secret>>> {
-    let (purpose, source) = (format!("tokens from {source}"), source.clone());
-    Renewed::secret(&purpose, Vec::from_iter(source.file()), move || read_tokens(role, &source))
-}
-
-/// Returns at least one.
-fn read_tokens(role: Role, source: &SecretSource) -> Result<Vec<Secret>> {
-    let text = source.read().with_context(|| format!("cannot get the `{}` token", role.name()))?;
-    let tokens: Vec<_> = text.expose().lines().map(str::trim).filter(|it| !it.is_empty()).collect();
-    let is_sound = |token: &&str| {
-        token.len() >= LEAST_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic())
-    };
-    ensure!(
-        !tokens.is_empty() && tokens.iter().all(is_sound),
-        "each line of {source} must be a token of at least {LEAST_TOKEN_BYTES} ASCII characters \
-         without spaces; `openssl rand -hex 24` makes one"
-    );
-    Ok(tokens.into_iter().map(Secret::from).collect())
 }

@@ -9,6 +9,7 @@ mod scouts;
 mod slow_epochs;
 mod state_syncs;
 mod successors;
+mod timers;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -191,6 +192,9 @@ impl Bench {
             self.replica.handle(input, self.now);
             while let Some(output) = self.replica.poll(self.now) {
                 match output {
+                    Output::FindTimers(search) => {
+                        inputs.extend(search.run(|_, _| Ok::<_, ()>(())).map(Input::TimersFound))
+                    }
                     Output::Job(job) => match job.run_guarded(&self.guard) {
                         Some(it) if self.delays_plans && it.stage() == "plan" => {
                             self.plans.push(it)

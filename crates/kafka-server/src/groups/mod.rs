@@ -17,6 +17,7 @@ use futures::future::{self, BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
+use ledgerline_config::security::GroupUse;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{GroupVerdict, Membership};
 use parking_lot::Mutex;
@@ -182,7 +183,14 @@ fn ask<T: Send + 'static>(
         if !broker.ledger.cluster().is_coordinator(group) {
             return Err(ResponseError::NotCoordinator);
         }
-        broker.groups.hand_over(broker, group, request(answer)?)
+        let request = request(answer)?;
+        let wanted = match &request {
+            Request::Describe(_) => GroupUse::Look,
+            Request::Commit(caller, ..) if caller.id.is_empty() => GroupUse::SetOffsets,
+            _ => GroupUse::Join,
+        };
+        asker.grant.check_use(wanted, group)?;
+        broker.groups.hand_over(broker, group, request)
     });
     match handed_over {
         Ok(()) => answered.map(|it| it.unwrap_or(Err(ResponseError::NotCoordinator))).boxed(),

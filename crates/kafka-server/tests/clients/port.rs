@@ -70,7 +70,7 @@ fn open_among(sockets: &[TcpStream]) -> usize {
 
 fn small_stage() -> Stage {
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token, Grant { role, streams: None }));
+    let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
     Stage::with(Acceptor::default(), |it| {
         (it.tokens, it.memory_bytes) =
             (crate::memory_ledger::gatekeeper(tokens.clone()), MEMORY_BYTES)
@@ -132,7 +132,7 @@ fn a_stalled_ledger_leaves_batches_in_the_socket_and_then_takes_them_all() {
 fn a_new_connection_gets_no_answer_once_its_token_is_removed() {
     let is_valid = Arc::new(AtomicBool::new(true));
     let stage = Stage::with(Acceptor::default(), |settings| {
-        let (is_valid, grant) = (is_valid.clone(), Grant { role: Role::Write, streams: None });
+        let (is_valid, grant) = (is_valid.clone(), Grant::of(Role::Write));
         settings.tokens = Some(Arc::new(move |_| is_valid.load(Relaxed).then(|| grant.clone())));
     });
     let socket = log_in(&stage, "writer");

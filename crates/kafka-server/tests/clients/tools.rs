@@ -117,7 +117,7 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     let folder = tempfile::tempdir().unwrap();
     let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token, Grant { role, streams: None }));
+    let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
     let stage = Stage::with(files.broker().acceptor().unwrap(), |it| {
         it.tokens = crate::memory_ledger::gatekeeper(tokens.clone())
     });

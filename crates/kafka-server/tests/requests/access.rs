@@ -1,6 +1,6 @@
 //! Logging in, roles, and tokens that are limited to some streams.
 
-use ledgerline_config::security::{Grant, Role};
+use ledgerline_config::security::{LimitedTokens, Role, Tokens};
 use ledgerline_protocol::topics::GroupRecord;
 
 use crate::fetch::{epoch_end, fetch, list};
@@ -9,14 +9,20 @@ use crate::metadata::metadata;
 use crate::rig::*;
 
 pub fn secured() -> Rig {
-    let refunds = || Some(["refunds".to_owned()].into());
+    let limits = |stream: &str, group: Option<&str>| {
+        let groups = Vec::from_iter(group.map(String::from));
+        LimitedTokens { streams: vec![stream.into()], groups, read: None, write: None }
+    };
+    let limited = vec![limits("refunds", None), limits(SOURCE, Some("billing"))];
+    let all = Tokens { limited, ..Tokens::default() };
     let tokens = [
         ("scraper", Role::Metrics, None),
         ("reader", Role::Read, None),
         ("writer", Role::Write, None),
-        ("limited", Role::Write, refunds()),
+        ("limited", Role::Write, Some(&all.limited[0])),
+        ("biller", Role::Read, Some(&all.limited[1])),
     ];
-    let tokens = tokens.map(|(token, role, streams)| (token, Grant { role, streams }));
+    let tokens = tokens.map(|(token, role, limits)| (token, all.grant(role, limits)));
     Rig::with(|settings| settings.tokens = crate::memory_ledger::gatekeeper(tokens.clone()))
 }
 
@@ -122,4 +128,31 @@ fn a_limited_token_reaches_only_its_streams_topics_and_groups() {
         .into();
     assert_eq!(client.ask(5, &ListGroupsRequest::default()).groups, []);
     assert_ne!(log_in(&rig, node, "reader").ask(5, &ListGroupsRequest::default()).groups, []);
+}
+
+#[test]
+fn a_reader_moves_no_offsets_from_outside_a_group_and_enters_no_other_tokens_group() {
+    let rig = secured();
+    for (token, group, allowed) in [
+        ("reader", "audit", [true, true, false]),
+        ("reader", "refunds.audit", [true, false, false]),
+        ("reader", "billing", [true, false, false]),
+        ("writer", "audit", [true; 3]),
+        ("writer", "billing", [true, false, false]),
+        ("biller", "billing", [true; 3]),
+        ("biller", &format!("{SOURCE}.changes"), [true; 3]),
+        ("biller", &format!("{SOURCE}.changes.sink"), [false; 3]),
+        ("biller", "refunds.audit", [false; 3]),
+    ] {
+        let node = log_in(&rig, 0, "writer").ask(3, &find(group)).node_id.0 / 10;
+        let mut client = log_in(&rig, node as u16, token);
+        let heartbeat = HeartbeatRequest::default().with_group_id(text(group));
+        let codes = [
+            client.ask(7, &offsets_of(group)).error_code,
+            client.ask(4, &heartbeat).error_code,
+            client.ask(8, &commit(group, "", -1, 5)).topics[0].partitions[0].error_code,
+        ];
+        let found = codes.map(|code| outcome(code) != Err(GroupAuthorizationFailed));
+        assert_eq!(found, allowed, "{token} in {group}");
+    }
 }

@@ -83,10 +83,9 @@ impl Bearer {
     }
 
     /// The client's first message, as RFC 7628 has it.
-    pub(super) async fn greeting(&self) -> Result<String> {
-        let token = self.token().await?;
+    pub(super) fn greeting(&self, token: &str) -> String {
         let extensions = self.0.extensions.iter().map(|(name, it)| format!("{name}={it}\x01"));
-        Ok(format!("n,,\x01auth=Bearer {token}\x01{}\x01", String::from_iter(extensions)))
+        format!("n,,\x01auth=Bearer {token}\x01{}\x01", String::from_iter(extensions))
     }
 
     /// Says that a broker has refused the newest token, which may have been revoked.
@@ -97,7 +96,7 @@ impl Bearer {
     }
 
     /// A token is renewed at half its life, so that an outage of its issuer stops nothing at first.
-    async fn token(&self) -> Result<String> {
+    pub(super) async fn token(&self) -> Result<String> {
         let mut newest = self.0.newest.lock().await;
         if newest.as_ref().is_none_or(|it| it.renew_at <= Instant::now()) {
             let issued = timeout(ISSUER_PATIENCE, self.0.issuer.issue()).await;

@@ -12,7 +12,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use kafka_protocol::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_security::{Connector, Renewed, Secret, Socket, TlsFiles};
+use ledgerline_security::{Connector, Renewed, Secret, Socket, TlsFiles, without_secrets};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -132,7 +132,8 @@ impl Login {
                 true => io::ErrorKind::PermissionDenied,
                 false => io::ErrorKind::Other,
             };
-            io::Error::new(kind, format!("cannot log in as `{name}` with {mechanism}: {error:#}"))
+            let why = without_secrets(&format!("{error:#}"), [password.expose()]);
+            io::Error::new(kind, format!("cannot log in as `{name}` with {mechanism}: {why}"))
         })?;
         self.password.note_accepted(password);
         Ok(())
@@ -164,15 +165,16 @@ async fn choose(socket: &mut Socket, mechanism: &'static str) -> anyhow::Result<
 
 async fn show_token(socket: &mut Socket, bearer: &Bearer) -> anyhow::Result<()> {
     choose(socket, OAUTHBEARER).await?;
+    let token = bearer.token().await?;
     // In this mechanism, any answer but an empty one is a refusal.
-    let answer = step(socket, bearer.greeting().await?).await.and_then(|refusal| {
+    let answer = step(socket, bearer.greeting(&token)).await.and_then(|refusal| {
         anyhow::ensure!(refusal.is_empty(), Refusal(String::from_utf8_lossy(&refusal).into()));
         Ok(())
     });
     if answer.as_ref().is_err_and(|error| error.is::<Refusal>()) {
         bearer.note_refused().await;
     }
-    answer
+    answer.map_err(|error| anyhow::anyhow!(without_secrets(&format!("{error:#}"), [&*token])))
 }
 
 async fn step(socket: &mut Socket, message: String) -> anyhow::Result<Bytes> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{RenewedClient, Role};
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::CallId;
 use ledgerline_kafka_connector::Published;
@@ -26,7 +26,7 @@ pub(super) struct Witnesses<'a> {
     checkpoint_store: &'a CheckpointStore,
     /// The names of the nodes that the operator says are gone.
     gone: &'a [String],
-    client: reqwest::Client,
+    client: RenewedClient,
 }
 
 /// An answer from every node of the newest configuration that is not gone.
@@ -43,7 +43,8 @@ impl<'a> Witnesses<'a> {
         checkpoint_store: &'a CheckpointStore,
         gone: &'a [String],
     ) -> Result<Self> {
-        let client = config.security.client(Role::Admin)?.timeout(PATIENCE).build()?;
+        let client = RenewedClient::new(config.security.clone(), Role::Admin);
+        client.current()?;
         Ok(Witnesses { application, config, checkpoint_store, gone, client })
     }
 
@@ -77,7 +78,8 @@ impl<'a> Witnesses<'a> {
 
     async fn ask(&self, node: &NodeConfig, ledger: u64) -> Result<Testimony> {
         let url = format!("{}/v1/poison/look", self.config.security.url(&node.http));
-        let request = self.client.post(url).headers(addressed_to(ledger));
+        let request =
+            self.client.current()?.post(url).timeout(PATIENCE).headers(addressed_to(ledger));
         let answer: Testimony = accepted(request.send().await?)?.json().await?;
         ensure!(answer.name == node.name, "`{}` answers there instead", answer.name);
         Ok(answer)

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{RenewedClient, Role};
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
@@ -159,7 +159,7 @@ struct Reconfiguration<'a> {
     config: &'a Config,
     checkpoint_store: CheckpointStore,
     running: Identity,
-    client: reqwest::Client,
+    client: RenewedClient,
 }
 
 impl<'a> Reconfiguration<'a> {
@@ -168,14 +168,14 @@ impl<'a> Reconfiguration<'a> {
         let running = checkpoint_store.current_identity().await?;
         running.check(application, config)?;
         running.check_not_ended()?;
-        let client =
-            config.security.client(Role::Admin)?.default_headers(addressed_to(running.ledger));
-        Ok(Reconfiguration {
-            config,
-            checkpoint_store,
-            running,
-            client: client.timeout(NODE_PATIENCE).build()?,
-        })
+        let client = RenewedClient::new(config.security.clone(), Role::Admin);
+        client.current()?;
+        Ok(Reconfiguration { config, checkpoint_store, running, client })
+    }
+
+    fn post(&self, url: String) -> Result<reqwest::RequestBuilder> {
+        let request = self.client.current()?.post(url).timeout(NODE_PATIENCE);
+        Ok(request.headers(addressed_to(self.running.ledger)))
     }
 
     /// Reports that nothing needs changing, or fails if a reconfiguration to something else is in
@@ -378,9 +378,8 @@ impl<'a> Reconfiguration<'a> {
     async fn survey(&self, configuration: &Identity) -> Vec<(String, Result<Status, String>)> {
         let ask = async |NodeConfig { name, http, .. }| {
             let answer = async {
-                let request = self
-                    .client
-                    .post(format!("{}/v1/changes/look", self.config.security.url(&http)));
+                let request =
+                    self.post(format!("{}/v1/changes/look", self.config.security.url(&http)))?;
                 let status: Status = accepted(request.send().await?)?.json().await?;
                 ensure!(status.name == name, "`{}` answers there instead", status.name);
                 Ok(status)

@@ -88,8 +88,7 @@ impl Reconfiguration<'_> {
         let nodes = self.running.configure(self.config).nodes;
         let saves = nodes.iter().map(async |node| {
             let url = format!("{}/v1/changes/samples", self.config.security.url(&node.http));
-            let save =
-                async { accepted(self.client.post(url).timeout(SAVE_PATIENCE).send().await?) };
+            let save = async { accepted(self.post(url)?.timeout(SAVE_PATIENCE).send().await?) };
             save.await
                 .map(drop)
                 .with_context(|| format!("{} did not save its latest samples", node.name))

@@ -173,3 +173,25 @@ impl Backups {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{NodeId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_followers_objection_is_shown_however_far_its_backup_lags() {
+        let report = serde_json::json!({
+            "url": "far", "epoch": 1, "offsets": [], "current_to_ms": 0, "written_ms": 60_000,
+            "problem": "the histories differ", "archive_seconds": 0, "archive_bytes": 0,
+        });
+        let (report, backups) = (serde_json::from_value(report).unwrap(), Backups::default());
+        let seen = Seen { report, object: String::new(), live_until: None, since: Instant::now() };
+        *backups.seen.lock() = Some(vec![seen]);
+        let node = NodeId { shard: ShardId(0), replica: 0 };
+        let mut status = Status::new("node", node, &tallyway::application().into());
+        backups.describe(&mut status);
+        assert!(status.alerts[0].message.contains("the histories differ"));
+    }
+}

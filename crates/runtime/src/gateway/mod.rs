@@ -48,7 +48,9 @@ use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
 use crate::samples::Samples;
-use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
+use crate::status::{
+    DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall, topic_offsets,
+};
 use crate::topics::{Logs, Producers};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -427,7 +429,8 @@ impl Gateway {
         status.admission = self.window.report();
         if let Some(broker) = self.broker.get().and_then(Weak::upgrade) {
             status.listener = Some(broker.usage().into());
-            status.topic_ends = crate::status::topic_ends(broker.ledger());
+            status.topic_ends = topic_offsets(broker.ledger(), |extent| extent.end);
+            status.topic_starts = topic_offsets(broker.ledger(), |extent| extent.start);
         }
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());

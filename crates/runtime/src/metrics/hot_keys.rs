@@ -49,7 +49,10 @@ impl HotKeys {
         hot.sort_unstable_by_key(|&(key, hits)| (Reverse(hits), key));
         let describe = |(key, &hits): (&Vec<u8>, &u64)| {
             let table = application.tables().get(usize::from(table_of(key).0))?;
-            let (key, share) = (table.key_to_text(key).ok()?, hits as f64 / self.events as f64);
+            let columns = table.key_to_texts(key).ok()?.into_iter();
+            let columns =
+                Vec::from_iter(columns.map(|text| text.replace('%', "%25").replace(',', "%2C")));
+            let (key, share) = (columns.join(","), hits as f64 / self.events as f64);
             Some(HotKey { table: table.name().into(), key, share })
         };
         (self.events, hot.into_iter().filter_map(describe).take(REPORTED_KEYS).collect())

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Weak;
 
 use futures::future::try_join_all;
-use ledgerline_kafka_server::{Ledger, Unavailable};
-use ledgerline_protocol::topics::{GroupRecord, PartitionId};
+use ledgerline_kafka_server::{Ledger, Topic, Unavailable};
+use ledgerline_protocol::topics::{Extent, GroupRecord, PartitionId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -43,16 +43,40 @@ pub struct GroupLag {
 pub struct TopicLag {
     /// In how many partitions it has committed an offset.
     pub partitions: u32,
-    /// The records beyond those offsets. It is null if no node that holds one of them answers.
+    /// The records beyond those offsets, and all records of the other partitions. It is null if no
+    /// node that holds some partition answers.
     pub lag: Option<u64>,
 }
+
+impl TopicLag {
+    /// Takes each partition's committed offset. `None` if there is none.
+    pub(super) fn of(
+        topic: &str,
+        offsets: impl Iterator<Item = Option<i64>> + Clone,
+        overview: &Overview,
+    ) -> Option<TopicLag> {
+        let lag_of = |(committed, index): (Option<i64>, u32)| {
+            let pick = |all: &Offsets| all.get(topic)?.get(&index).copied();
+            let statuses = || overview.nodes.iter().flat_map(|node| &node.status);
+            let end = statuses().filter_map(|status| pick(&status.topic_ends)).max()?;
+            let start = || statuses().filter_map(|status| pick(&status.topic_starts)).max();
+            let next = committed.and_then(|offset| offset.try_into().ok()).or_else(start)?;
+            Some(end.saturating_sub(next))
+        };
+        let partitions = offsets.clone().flatten().count() as u32;
+        (partitions > 0).then(|| TopicLag { partitions, lag: offsets.zip(0..).map(lag_of).sum() })
+    }
+}
+
+/// By topic and partition.
+type Offsets = BTreeMap<String, BTreeMap<u32, u64>>;
 
 /// The groups as the ledger has stored them.
 #[derive(Default)]
 pub struct CommittedOffsets {
     groups: Vec<(String, GroupRecord)>,
     total: usize,
-    topic_names: BTreeMap<u32, String>,
+    topics: Vec<Topic>,
 }
 
 impl CommittedOffsets {
@@ -71,43 +95,33 @@ impl CommittedOffsets {
         let reads = try_join_all(listed.iter().map(|group| ledger.read_group(&group.name)));
         let records = reads.await.map_err(stalled)?.into_iter().map(|(_, record)| record);
         let groups = listed.into_iter().map(|group| group.name).zip(records).collect();
-        let topic_names =
-            ledger.cluster().topics.iter().map(|it| (it.number, it.name.clone())).collect();
-        Ok(CommittedOffsets { groups, total, topic_names })
+        Ok(CommittedOffsets { groups, total, topics: ledger.cluster().topics.to_vec() })
     }
 
     /// Compares them with the furthest end that any node reports for each partition.
     pub fn lags(self, overview: &Overview) -> GroupLags {
-        let end = |topic: &String, index: u32| {
-            let statuses = overview.nodes.iter().flat_map(|node| &node.status);
-            statuses.filter_map(|status| status.topic_ends.get(topic)?.get(&index)).max()
-        };
-        let groups = self.groups.into_iter().map(|(name, record)| {
-            let mut topics = BTreeMap::new();
-            for (partition, committed) in &record.offsets {
-                let Some(topic) = self.topic_names.get(&partition.topic) else { continue };
-                let offset = committed.offset.try_into().unwrap_or(0);
-                let sum =
-                    topics.entry(topic.clone()).or_insert(TopicLag { partitions: 0, lag: Some(0) });
-                sum.partitions += 1;
-                sum.lag = sum
-                    .lag
-                    .zip(end(topic, partition.index))
-                    .map(|(lag, end)| lag + end.saturating_sub(offset));
-            }
+        let groups = self.groups.iter().map(|(name, record)| {
+            let lag_in = |topic: &Topic| {
+                let committed =
+                    |index| record.offsets.get(&PartitionId { topic: topic.number, index });
+                let offsets =
+                    (0..topic.replicas.len() as u32).map(|index| Some(committed(index)?.offset));
+                Some((topic.name.clone(), TopicLag::of(&topic.name, offsets, overview)?))
+            };
+            let (name, topics) = (name.clone(), self.topics.iter().filter_map(lag_in).collect());
             GroupLag { name, members: record.membership.members.len(), topics }
         });
         GroupLags { groups: groups.collect(), total: self.total }
     }
 }
 
-/// See [`Status::topic_ends`](super::Status::topic_ends).
-pub(crate) fn topic_ends(ledger: &dyn Ledger) -> BTreeMap<String, BTreeMap<u32, u64>> {
+/// One offset of each partition that this node holds.
+pub(crate) fn topic_offsets(ledger: &dyn Ledger, pick: fn(Extent) -> u64) -> Offsets {
     let cluster = ledger.cluster();
     let topics = cluster.topics.iter().map(|topic| {
-        let end =
-            |index| Some((index, ledger.extent(PartitionId { topic: topic.number, index })?.end));
-        (topic.name.clone(), (0..topic.replicas.len() as u32).filter_map(end).collect())
+        let offset =
+            |index| Some((index, pick(ledger.extent(PartitionId { topic: topic.number, index })?)));
+        (topic.name.clone(), (0..topic.replicas.len() as u32).filter_map(offset).collect())
     });
     topics.collect()
 }

@@ -33,7 +33,7 @@ pub use self::diagnosis::stall;
 pub(crate) use self::diagnosis::{cut_off, rollout_alert};
 pub(crate) use self::disk::DiskTroubles;
 pub use self::flow::Flow;
-pub(crate) use self::groups::topic_ends;
+pub(crate) use self::groups::topic_offsets;
 pub use self::groups::{CommittedOffsets, GroupLag, GroupLags, TopicLag};
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview, LogServerStatus};
@@ -81,6 +81,9 @@ pub struct Status {
     /// By native topic and partition, the offset after the newest record that this node holds.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub topic_ends: BTreeMap<String, BTreeMap<u32, u64>>,
+    /// The same for the oldest record's offset.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub topic_starts: BTreeMap<String, BTreeMap<u32, u64>>,
     /// For each output and change feed, how many records this shard's partitions have ever had.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub output_records: BTreeMap<String, u64>,
@@ -139,6 +142,7 @@ impl Status {
             admission: WindowReport::default(),
             listener: None,
             topic_ends: BTreeMap::new(),
+            topic_starts: BTreeMap::new(),
             output_records: BTreeMap::new(),
             backups: Vec::new(),
             lease: None,

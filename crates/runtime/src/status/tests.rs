@@ -202,3 +202,15 @@ fn the_shard_that_is_named_is_the_one_that_the_others_wait_for() {
         assert_eq!(overview.results, Flow::Stopped("shard 1 has no ready node".into()));
     }
 }
+
+#[test]
+fn a_groups_lag_includes_the_partitions_in_which_it_has_committed_nothing() {
+    let overview = overview_after(|cluster| {
+        cluster.node(0).topic_starts = [("results".into(), [(0, 0), (1, 30)].into())].into();
+        cluster.node(0).topic_ends = [("results".into(), [(0, 10), (1, 130)].into())].into();
+    });
+    let lag =
+        |offsets: &[_]| TopicLag::of("results", offsets.iter().copied(), &overview).unwrap().lag;
+    assert_eq!(lag(&[Some(4), None]), Some(106));
+    assert_eq!(lag(&[Some(4), None, None]), None);
+}

@@ -18,7 +18,7 @@ use super::error::{Error, Kind};
 /// How long a refused request's body is read and thrown away, so that its sender sees the answer.
 const DISCARD_PATIENCE: Duration = Duration::from_secs(2);
 
-fn role_needed(method: &Method, route: &str) -> Option<Role> {
+pub(super) fn role_needed(method: &Method, route: &str) -> Option<Role> {
     match route {
         "/healthz" | "/readyz" => None,
         "/metrics" => Some(Role::Metrics),
@@ -63,12 +63,8 @@ pub(super) async fn check<Next: Future<Output = Response>>(
         (Some(_), _) if grant.is_some_and(|it| !reaches(it, request.uri().path())) => {
             Kind::Forbidden.because("this token may use only its own streams, under /v1/streams")
         }
-        (Some(_), Some(Role::Metrics | Role::Read)) => {
-            Use::note_reader(&request);
-            return next(request).await;
-        }
-        (Some(_), Some(_)) => {
-            Use::note(&request);
+        (Some(needed), Some(shown)) => {
+            Use::note(&request, needed, shown);
             return next(request).await;
         }
         (None, _) => return next(request).await,

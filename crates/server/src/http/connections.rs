@@ -13,6 +13,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use ledgerline_config::LONGEST_PAUSE;
+use ledgerline_config::security::Role;
 use ledgerline_security::Acceptor;
 use ledgerline_security::pauses::{HEARTBEAT, Moment, Pauses, accept_waiting};
 use ledgerline_security::resources::share_of_files;
@@ -45,7 +46,9 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A stranger's connection that is being closed gets this long to finish what it has begun.
 const STRANGER_PATIENCE: Duration = Duration::from_millis(250);
-/// In a [flood](Floods) a stranger keeps its place this long for each that the port has. A full
+/// The same for a client that may only read, if its place is needed.
+const READER_PATIENCE: Duration = Duration::from_secs(1);
+/// In a [flood](Floods) a stranger or a reader keeps its place this long for each that the port has. A full
 /// backlog is then got through in two seconds.
 const TENURE_PER_PLACE: Duration = Duration::from_micros(500);
 const LEAST_TENURE: Duration = Duration::from_millis(100);
@@ -60,23 +63,24 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Use {
     is_clients: AtomicBool,
+    may_write: AtomicBool,
+    has_written: AtomicBool,
     was_swept: AtomicBool,
+    /// The connection is to close, so its request should wait for nothing that it can do without.
+    pub leaving: CancellationToken,
 }
 
 impl Use {
-    /// Notes that this request comes from a client of the ledger.
-    pub fn note(request: &Request) {
-        if let Some(it) = request.extensions().get::<Arc<Use>>() {
-            it.is_clients.store(true, Relaxed);
-            it.was_swept.store(false, Relaxed);
-        }
-    }
-
-    /// Notes that it comes from a client that may only read. It gets its answer, but the next
-    /// sweeps close its connection however busy that is, so that readers cannot keep writers out.
-    pub fn note_reader(request: &Request) {
-        if let Some(it) = request.extensions().get::<Arc<Use>>() {
-            it.is_clients.store(true, Relaxed);
+    /// Notes a request that needs one role, from a client that has shown another. A read gets its
+    /// answer, but does not keep its connection from the next sweeps, so that readers cannot keep
+    /// writers out.
+    pub fn note(request: &Request, needed: Role, shown: Role) {
+        let Some(usage) = request.extensions().get::<Arc<Use>>() else { return };
+        usage.is_clients.store(true, Relaxed);
+        usage.may_write.fetch_or(shown >= Role::Write, Relaxed);
+        if needed >= Role::Write {
+            usage.has_written.store(true, Relaxed);
+            usage.was_swept.store(false, Relaxed);
         }
     }
 
@@ -194,7 +198,7 @@ pub(super) async fn serve(
             () = closing.cancelled() => break,
             _ = heartbeat.tick() => {}
             Some(ending) = connections.join_next() => {
-                if matches!(ending, Ok(Ending::StrangerEvicted)) {
+                if matches!(ending, Ok(Ending::Evicted)) {
                     floods.note_eviction();
                 }
             }
@@ -213,11 +217,12 @@ pub(super) async fn serve(
 }
 
 enum Ending {
-    StrangerEvicted,
+    /// It has written nothing, and was made to give up its place.
+    Evicted,
     Other,
 }
 
-/// Drops the conversation if it is still a stranger's when its tenure ends.
+/// Drops the conversation if it is still a stranger's when its tenure ends, and ends a reader's.
 async fn within_tenure(
     conversation: impl Future<Output = Ending>,
     tenure: impl Future<Output = ()>,
@@ -229,7 +234,10 @@ async fn within_tenure(
         ending = &mut conversation => return ending,
         () = tenure => {}
     }
-    if usage.is_strangers() { Ending::StrangerEvicted } else { conversation.await }
+    if !usage.has_written.load(Relaxed) {
+        usage.leaving.cancel();
+    }
+    if usage.is_strangers() { Ending::Evicted } else { conversation.await }
 }
 
 /// A connection's errors are its client's business, so they are not reported.
@@ -242,10 +250,11 @@ async fn converse(
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
-    let mut ending = pin!(closing.run_until_cancelled(usage.until_idle(&sweeps)));
+    let evicted = usage.leaving.run_until_cancelled(usage.until_idle(&sweeps));
+    let mut ending = pin!(closing.run_until_cancelled(evicted));
     let socket = tokio::select! {
         biased;
-        _ = &mut ending => return Ending::StrangerEvicted,
+        _ = &mut ending => return Ending::Evicted,
         secured = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket)) => secured,
     };
     let Ok(Ok(socket)) = socket else { return Ending::Other };
@@ -269,14 +278,17 @@ async fn converse(
     }
     // A client's request that is under way still gets its answer.
     connection.as_mut().graceful_shutdown();
+    usage.leaving.cancel();
     let has_ended = timeout(STRANGER_PATIENCE, connection.as_mut()).await.is_ok();
     if usage.is_strangers() {
-        return Ending::StrangerEvicted;
+        return Ending::Evicted;
     }
-    if !has_ended {
-        let _ = connection.await;
+    match has_ended {
+        true => {}
+        false if usage.may_write.load(Relaxed) || closing.is_cancelled() => _ = connection.await,
+        false => _ = timeout(READER_PATIENCE, connection).await,
     }
-    Ending::Other
+    if usage.has_written.load(Relaxed) { Ending::Other } else { Ending::Evicted }
 }
 
 #[cfg(test)]
@@ -304,6 +316,38 @@ mod tests {
         // On a slow machine the probe may itself outstay so short a tenure.
         let is_answered = async { while probe().await.is_err() {} };
         timeout(Duration::from_secs(120), is_answered).await.expect("the probe gets in");
+    }
+
+    /// These readers' requests would never end by themselves.
+    #[tokio::test]
+    async fn readers_that_hold_every_place_make_room_for_a_writer() {
+        for (path, shown) in [("/poll", Role::Admin), ("/stuck", Role::Read)] {
+            let handle = async move |request: Request| {
+                if request.method() == "POST" {
+                    return Use::note(&request, Role::Write, Role::Write);
+                }
+                Use::note(&request, Role::Read, shown);
+                let usage = request.extensions().get::<Arc<Use>>().cloned().unwrap();
+                match path {
+                    "/poll" => usage.leaving.cancelled().await,
+                    _ => std::future::pending().await,
+                }
+            };
+            let listener = crate::listen("127.0.0.1:0").await.unwrap();
+            let (address, router) =
+                (listener.local_addr().unwrap(), Router::new().fallback(handle));
+            let places = ConnectionSlots::within(2, 2);
+            tokio::spawn(serve(listener, Acceptor::default(), router, places, Default::default()));
+            let send = async |method: &str| {
+                let mut socket = TcpStream::connect(address).await.unwrap();
+                let _ =
+                    socket.write_all(format!("{method} {path} HTTP/1.1\r\n\r\n").as_bytes()).await;
+                socket
+            };
+            let _readers = [send("GET").await, send("GET").await];
+            let is_answered = async { while send("POST").await.read_u8().await.is_err() {} };
+            timeout(Duration::from_secs(60), is_answered).await.expect("the writer gets in");
+        }
     }
 
     #[test]

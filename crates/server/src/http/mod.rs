@@ -145,7 +145,7 @@ impl Guard {
         let next = |request| understood::pass(&self.known, route, request, next);
         match &self.keys {
             Some(keys) => access::check(keys.clone(), route, request, next).await,
-            None => web_pages::keep_out(&self.hosts, request, next).await,
+            None => web_pages::keep_out(&self.hosts, route, request, next).await,
         }
     }
 }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Decision;
 use ledgerline_runtime::gateway::Failure;
@@ -19,9 +19,9 @@ use serde::Serialize;
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
-use super::Shared;
 use super::admission::Unread;
 use super::error::{Error, Kind};
+use super::{JSON, Shared, answer};
 
 pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A decision is a few numbers.
@@ -37,7 +37,13 @@ pub(super) struct Survey {
     /// It is made again after a renewal, and is kept with their count.
     surveyor: Mutex<Option<(u64, Surveyor)>>,
     last: Mutex<Option<(Instant, Overview)>>,
+    /// The last listing, and when it began. One takes up to a hundred reads through the order log, so
+    /// they take turns, and each answers all requests that came before it.
+    groups: Mutex<Option<(Instant, Listing)>>,
 }
+
+/// The consumer groups, as JSON.
+type Listing = Result<Vec<u8>, Error>;
 
 impl Survey {
     pub fn new(config: &Config, ledger: Arc<OnceLock<u64>>) -> Survey {
@@ -46,6 +52,7 @@ impl Survey {
             ledger,
             surveyor: Mutex::default(),
             last: Mutex::default(),
+            groups: Mutex::default(),
         }
     }
 
@@ -223,9 +230,20 @@ pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error
     path = "/v1/groups",
     responses((status = 200, body = GroupLags), (status = "default", body = Error)),
 )]
-pub(super) async fn groups(State(api): Shared) -> Result<Json<GroupLags>, Error> {
+pub(super) async fn groups(State(api): Shared) -> Result<Response, Error> {
+    let (mut room, asked_at) = (api.reads.enter()?, Instant::now());
+    let json = match &mut *api.survey.groups.lock().await {
+        Some((began_at, listing)) if *began_at > asked_at => listing.clone()?,
+        last => last.insert((Instant::now(), list_groups(&api).await)).1.clone()?,
+    };
+    api.reads.check(&api.reads.allow(&mut room, 0), json.len())?;
+    Ok(answer(JSON, room, json))
+}
+
+async fn list_groups(api: &Arc<super::Api>) -> Listing {
     let committed = CommittedOffsets::read(&api.gateway).await?;
-    Ok(Json(committed.lags(&overview(State(api)).await?.0)))
+    let lags = committed.lags(&overview(State(api.clone())).await?.0);
+    serde_json::to_vec(&lags).map_err(|error| Kind::Internal.because(error.to_string()))
 }
 
 /// Check that the process is alive

@@ -1,14 +1,16 @@
 //! Reading an output's records from an offset, for consumers that have no Kafka client.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::Response;
+use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use ledgerline_api::erased::read_headers;
 use ledgerline_protocol::{OutputId, OutputRecord, Results};
 use ledgerline_support::{HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted};
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
+use super::connections::Use;
 use super::error::{Error, Kind};
 use super::{JSON, Shared, answer};
 
@@ -48,7 +51,8 @@ pub(super) struct RecordsWanted {
     history: Option<HistoryName>,
     /// The most records to return, up to 10,000. By default 1,000.
     limit: Option<usize>,
-    /// How long to wait for a first record, up to 10,000. By default 0.
+    /// How long to wait for a first record, up to 10,000. By default 0. A node that is short of
+    /// connections answers sooner.
     wait_ms: Option<u64>,
     /// How keys, values and headers are written. By default `json`.
     #[param(inline)]
@@ -71,6 +75,11 @@ struct RecordsFound {
     next_offset: u64,
     /// The `history` for the next request.
     history: String,
+}
+
+enum Found {
+    Here(OutputPage),
+    Relayed(StatusCode, Bytes),
 }
 
 /// How one part of a record goes into the answer.
@@ -111,6 +120,7 @@ pub(super) async fn read_records(
     State(api): Shared,
     path: Result<Path<(String, u32)>, PathRejection>,
     query: Result<Query<RecordsWanted>, QueryRejection>,
+    Extension(usage): Extension<Arc<Use>>,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, Error> {
@@ -130,13 +140,30 @@ pub(super) async fn read_records(
 
     let (offset, history) = (query.offset, query.offset.and(query.history));
     let wanted = PageWanted { partition, offset, history, bytes: PAGE_BYTES, wait };
-    let Some(page) = api.gateway.read_output(wanted).await? else {
-        let holders = api.gateway.holders_of(partition).await?;
-        let (status, body) = api.relay.ask(&holders, (&uri, &headers), wait).await?;
-        api.reads.check(&allowance, body.len())?;
-        let mut response = answer(JSON, room, body.into());
-        *response.status_mut() = status;
-        return Ok(response);
+    let find = async |wanted: PageWanted| match api.gateway.read_output(wanted).await? {
+        Some(page) => Ok::<_, Error>(Found::Here(page)),
+        None => {
+            let holders = api.gateway.holders_of(partition).await?;
+            let (status, body) = api.relay.ask(&holders, (&uri, &headers), wanted.wait).await?;
+            Ok(Found::Relayed(status, body))
+        }
+    };
+    let waited = match wait.is_zero() {
+        true => None,
+        false => usage.leaving.run_until_cancelled(find(wanted)).await,
+    };
+    let found = match waited {
+        Some(found) => found,
+        None => find(PageWanted { wait: Duration::ZERO, ..wanted }).await,
+    };
+    let page = match found? {
+        Found::Here(page) => page,
+        Found::Relayed(status, body) => {
+            api.reads.check(&allowance, body.len())?;
+            let mut response = answer(JSON, room, body.into());
+            *response.status_mut() = status;
+            return Ok(response);
+        }
     };
     let (offsets, pieces, name) = match page {
         OutputPage::Records { offsets, pieces, name } => (offsets, pieces, name),

@@ -8,10 +8,9 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_config::security::{Role, SecurityConfig};
+use ledgerline_config::security::{RenewedClient, Role, SecurityConfig};
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_runtime::status::addressed_to;
-use ledgerline_security::renewal;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -27,8 +26,7 @@ const DEADLINE: Duration = Duration::from_secs(15);
 pub(super) struct Relay {
     security: SecurityConfig,
     ledger: Arc<OnceLock<u64>>,
-    /// Made at the first use, and again after a renewal of secrets. It is kept with their count.
-    client: Mutex<Option<(u64, reqwest::Client)>>,
+    client: RenewedClient,
     /// The nodes whose last answer was late or an error. They are asked last.
     failed: Mutex<BTreeSet<String>>,
 }
@@ -37,7 +35,8 @@ impl Relay {
     pub fn new(config: &Config, ledger: Arc<OnceLock<u64>>) -> Relay {
         // A request goes on with its own token.
         let security = SecurityConfig { tokens: None, ..config.security.clone() };
-        Relay { security, ledger, client: Mutex::default(), failed: Mutex::default() }
+        let client = RenewedClient::new(security.clone(), Role::Read);
+        Relay { security, ledger, client, failed: Mutex::default() }
     }
 
     /// Asks one node after another, until one has an answer. The request may `wait` there.
@@ -53,8 +52,9 @@ impl Relay {
         let (mut nodes, mut problems) = (Vec::from_iter(nodes), String::new());
         nodes.sort_by_cached_key(|node| self.failed.lock().contains(&node.name));
         let (deadline, mut nodes) = (Instant::now() + DEADLINE, nodes.into_iter());
+        let whole = uri.path_and_query().filter(|_| !wait.is_zero());
         let (mut path, mut wait) =
-            (uri.path_and_query().map_or("/".into(), ToString::to_string), wait);
+            (whole.map_or_else(|| without_wait(uri), ToString::to_string), wait);
         let mut asked = FuturesUnordered::new();
         loop {
             let next = nodes.next();
@@ -98,18 +98,11 @@ impl Relay {
         passed.extend(
             headers.get(header::AUTHORIZATION).map(|it| (header::AUTHORIZATION, it.clone())),
         );
-        let request = self.client()?.get(self.security.url(&node.http) + path).headers(passed);
+        let request =
+            self.client.current()?.get(self.security.url(&node.http) + path).headers(passed);
         let response =
             request.header(RELAYED, "1").timeout(deadline - Instant::now()).send().await?;
         Ok((response.status(), response.bytes().await?))
-    }
-
-    fn client(&self) -> anyhow::Result<reqwest::Client> {
-        let (mut kept, renewals) = (self.client.lock(), renewal::count());
-        Ok(match &mut *kept {
-            Some((count, client)) if *count == renewals => client.clone(),
-            stale => stale.insert((renewals, self.security.client(Role::Read)?.build()?)).1.clone(),
-        })
     }
 }
 
@@ -138,7 +131,8 @@ mod tests {
         let ((stuck, _silent), (sibling, listener)) = (holder("a").await, holder("b").await);
         let echo = axum::Router::new().fallback(async |uri: Uri| uri.to_string());
         tokio::spawn(axum::serve(listener, echo).into_future());
-        let (security, ledger, client, failed) = Default::default();
+        let (security, ledger, failed) = Default::default();
+        let client = RenewedClient::new(SecurityConfig::default(), Role::Read);
         let relay = Relay { security, ledger, client, failed };
         let request = (&Uri::from_static("/records?wait_ms=1&offset=7"), &HeaderMap::new());
         let answer = relay.ask(&[stuck, sibling], request, Duration::from_millis(1)).await.unwrap();

@@ -3,17 +3,21 @@
 //! Any page can have its browser post to loopback, but the browser then adds an `Origin`. A page can
 //! also point its own host name at loopback, and then read the answers, but the browser sends that
 //! name as the `Host`. The console never posts, and is opened under one of the ledger's own names.
+//!
+//! Proxies and containers use names without a dot. Somebody on the local network can own such a name
+//! too, so browsers may not use one. They always send `Accept-Language`, which no page can remove.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::Request;
-use axum::http::header::{HOST, ORIGIN};
+use axum::extract::{MatchedPath, Request};
+use axum::http::header::{ACCEPT_LANGUAGE, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::response::Response;
 use ledgerline_config::Config;
+use ledgerline_config::security::Role;
 
-use super::access::refuse;
+use super::access::{refuse, role_needed};
 use super::connections::Use;
 use super::error::Kind;
 
@@ -42,10 +46,11 @@ impl Hosts {
         Hosts::Local(addresses.filter_map(|address| name_in(address.as_bytes())).collect())
     }
 
-    fn include(&self, host_header: &[u8]) -> bool {
+    fn include(&self, host_header: &[u8], may_be_browser: bool) -> bool {
         let Hosts::Local(configured) = self else { return true };
         name_in(host_header).is_some_and(|name| {
-            !name.contains('.')
+            !name.contains('.') && !may_be_browser
+                || name == "localhost"
                 || name.ends_with(".localhost")
                 || name.parse::<IpAddr>().is_ok()
                 || configured.contains(&name)
@@ -61,16 +66,20 @@ fn name_in(address: &[u8]) -> Option<String> {
 
 pub(super) async fn keep_out<Next: Future<Output = Response>>(
     hosts: &Hosts,
+    route: &MatchedPath,
     request: Request,
     next: impl FnOnce(Request) -> Next,
 ) -> Response {
     let headers = request.headers();
+    let may_be_browser = headers.contains_key(ACCEPT_LANGUAGE);
     let advice = if !request.method().is_safe() && headers.contains_key(ORIGIN) {
         NO_POSTS
-    } else if headers.get(HOST).is_some_and(|host| !hosts.include(host.as_bytes())) {
+    } else if headers.get(HOST).is_some_and(|host| !hosts.include(host.as_bytes(), may_be_browser))
+    {
         NO_STRANGE_HOSTS
     } else {
-        Use::note(&request);
+        let needed = role_needed(request.method(), route.as_str());
+        Use::note(&request, needed.unwrap_or(Role::Metrics), Role::Admin);
         return next(request).await;
     };
     refuse(request, Kind::Forbidden.because(advice)).await

@@ -44,6 +44,8 @@ def signing_in():
     expect("it asks for a token", lambda: element("#login").is_displayed())
     submit("#token", "not-the-right-token")
     expect("a wrong token is refused", lambda: "refused" in text("#login") and not text("#nodes"))
+    submit("#token", (folder / "secrets/metrics.token").read_text().strip())
+    expect("a token with too few rights is asked for again", lambda: "needs the role `read`" in text("#login"))
     browser.get_log("browser")
     submit("#token", (folder / "secrets/read.token").read_text().strip())
     expect("every node is shown as ready", lambda: text("#verdict") == "Healthy · 4 of 4 ready")
@@ -72,6 +74,8 @@ def looking_up():
     Select(element("#table")).select_by_visible_text("wallets")
     submit("#key", "<b>bold</b>")
     expect("markup stays text", lambda: "no row `<b>bold</b>`" in text("#row-note"))
+    submit("#key", "5%2C5%25 of 100%")
+    expect("a key is typed as in a URL", lambda: "no row `5,5% of 100%`" in text("#row-note"))
 
 
 def failures():
@@ -81,6 +85,7 @@ def failures():
     os.kill(second["pid"], signal.SIGKILL)
     expect("a dead shard comes with its cure", lambda: f"start {first['name']} or {second['name']}" in text("#findings"))
     expect("the others are shown as stalled", lambda: "stalled" in text("#nodes") and "Not serving" in text("#verdict"))
+    expect("no total leaves the dead shard out", lambda: text("#rate") == text("#lag") == "–")
     os.kill(nodes[0]["pid"], signal.SIGKILL)
     expect("the loss of its own node is shown", lambda: "does not answer" in text("#verdict"))
 

@@ -168,6 +168,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [deriving-layouts](deriving-layouts.md): one derivation of a layout.
 - [ledger-settings](ledger-settings.md): the ledger owns its settings.
 - [naming-histories](naming-histories.md): naming histories, so that no reader skips a record.
+- [one-memory-budget](one-memory-budget.md): keeping oversized batches within the memory budget.
 - [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
 - [running-time](running-time.md): ageing records by running time.
 - [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.

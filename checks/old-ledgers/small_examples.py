@@ -30,6 +30,8 @@ def make(ledger: Ledger, _ending: str, site: Path) -> None:
     (site / "tables").mkdir()
     if ledger.binary.name == "bank":
         (site / "tables/accounts.csv").write_text("id,balance\n1,100\n")
+    else:
+        (site / "tables/stock.csv").write_text("item,available\nnut,1\n")
     tuning = [word for line in TUNING for word in ("--tune", line)]
     flags = ["--brokers", "1", "--port-base", str(ledger.port), *tuning] if isinstance(ledger, Cluster) else []
     ledger.start("--from", site / "tables", *flags)

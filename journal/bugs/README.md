@@ -206,6 +206,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A clock that had been ahead disarmed the guard against leaps](a-corrected-clock-disarms-the-guard.md)
 - [An embedded ledger that started with a fast clock deleted its records](a-fast-clock-at-a-start-deletes-records.md)
 - [A build that had been refused took over, and its rollback left the ledger down](a-refused-build-takes-over.md)
+- [A reload of the sink's copy deleted the user's own data](a-reload-deletes-the-users-rows.md)
 - [A restore forgot the retention](a-restore-forgets-the-retention.md)
 - [A restore forgot the streams' settings](a-restore-forgets-the-streams.md)
 - [A return to a former registry by restarts decoded events wrongly](a-return-to-a-registry-is-ignored.md)
@@ -213,17 +214,21 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Raising the retention a second time by restarts was ignored](a-second-raise-deletes-records.md)
 - [With a log server down, one slow clock stopped the time](a-slow-clock-and-a-dead-server.md)
 - [One slow clock of two set timers too early](a-slow-clock-of-two-sets-timers-early.md)
+- [A slow load stopped the sink](a-slow-load-stops-the-sink.md)
 - [One wrong clock deleted every record of the native topics](a-wrong-clock-deletes-all-records.md)
 - [A wrong clock skipped the wait of starting over](a-wrong-clock-skips-the-wait.md)
 - [Accepted changes dropped the records of later transactions](accepted-changes-drop-later-outputs.md)
 - [`version activate` checked one build and activated another](activation-checks-another-build.md)
 - [A version was activated that could not parse the pending timers](activation-ignores-timers.md)
+- [aiokafka's producer hung after an oversized record](aiokafka-hangs-after-a-refused-batch.md)
 - [Activating a version with an old file turned schemas off](an-activation-drops-schemas.md)
 - [An embedded ledger that started over ran a retry again](an-embedded-start-over-runs-a-retry.md)
 - [One outdated file deleted the records of native topics](an-old-file-deletes-records.md)
 - [One outdated file made retries run again](an-old-file-forgets-keys.md)
 - [One outdated file had valid events rejected](an-old-file-names-another-registry.md)
 - [One outdated file trimmed an outside Kafka's sources](an-old-file-trims-the-sources.md)
+- [An older version of an import hid a Protobuf field](an-older-import-drops-a-protobuf-field.md)
+- [An unknown schema id held its partition again and again](an-unknown-schema-id-holds-its-partition-again-and-again.md)
 - [`order-log apply` hung beside a dropped voter](apply-hangs-beside-a-dropped-voter.md)
 - [`order-log apply` succeeded before any lane had moved](apply-returns-before-lanes-move.md)
 - [A key that is an array was recorded as its first byte](array-keys.md)
@@ -236,13 +241,19 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An event with a byte-order mark was rejected without a hint](byte-order-mark-in-an-event.md)
 - [A cancelled resize let an unchecked version through](cancel-skips-a-versions-checks.md)
 - [A build with another default changed stored rows](changed-default-changes-rows.md)
+- [Many consumers took a node past its memory, and a few could stall the rest](consumers-overrun-memory.md)
+- [A cut token file became the token, and an emptied one revoked nothing](cut-and-emptied-token-files.md)
+- [A consumer that died with its coordinator stayed a member](dead-consumer-stays-a-member.md)
 - [A product that fitted was rejected as an overflow](decimal-product-overflows.md)
 - [One denied topic stopped all sources](denied-topic-stops-all-sources.md)
 - [A node that was leaving or cut off made its clients forget the others](doubtful-metadata-strands-clients.md)
 - [A drill's ledger passed for the takeover while the backup was unreadable](drill-passes-for-the-takeover.md)
 - [A dropped voter that returned on an empty disk was ignored](dropped-voter-returns-empty.md)
+- [Errors repeated the credentials in a server's refusal](errors-repeated-credentials.md)
+- [Two examples refused their own ledgers of 0.1](examples-refuse-their-older-ledgers.md)
 - [A later version refused an earlier one's export](export-of-a-dropped-version.md)
 - [A restore that fell back ran a rejected poison event](fallback-restore-runs-a-poison-event.md)
+- [The console and the metrics showed false figures](false-figures-for-operators.md)
 - [A follower's fast clock hid the backup's lag](fast-clock-hides-the-lag.md)
 - [A follower trusted a stale note of an embedded log's end](follower-trusts-a-stale-end.md)
 - [Garbled outcomes on disk passed for a divergence](garbled-outcomes-pass-for-a-divergence.md)
@@ -258,6 +269,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
 - [A lease was renewed without its backup](lease-renewed-without-its-backup.md)
+- [Long polls locked writers and probes out](long-polls-locked-writers-out.md)
 - [Losing the manifest of a resize ended the ledger](lost-manifest-of-a-resize.md)
 - [A lost manifest stopped every node](lost-manifest-stops-every-node.md)
 - [A lost segment and an outage of the store stopped a shard](lost-segment-and-an-outage.md)
@@ -267,14 +279,19 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Moving or starting over left records behind](moves-leave-records-behind.md)
 - [A newcomer with another assignor evicted a group after a failover](newcomer-evicts-a-group.md)
 - [Old log disks set the backup back](old-log-disks-set-the-backup-back.md)
+- [Oversized batches overran a node's memory, at every start](oversized-batches-overran-memory.md)
 - [A planned move published outputs a second time](planned-move-repeats-outputs.md)
+- [Remembered producers took a node past its memory, and kept new ones waiting](producers-overrun-memory.md)
 - [A broken `changes_only` passed on a local index](promise-on-a-local-index.md)
 - [A value of one of Google's common types was taken for unsent](protobuf-built-in-types.md)
 - [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
 - [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)
 - [The Python client looked up an enum's name](python-client-looks-up-an-enums-name.md)
+- [Java's consumers with a rack rebalanced at every failure](rack-consumers-rebalance.md)
 - [A rare kind of event was in no sample](rare-event-in-no-sample.md)
+- [A reader could move any consumer group's offsets](readers-moved-others-offsets.md)
 - [`serve` was ready before its change feed was on](ready-before-the-feed.md)
+- [Logged events ran again under their producer's next epoch](renumbered-events-run-twice.md)
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
 - [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
@@ -291,17 +308,25 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
+- [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)
 - [On a slow ledger, `layout apply` ran round after round](slow-ledger-runs-every-round.md)
+- [A slow resize closed every Kafka port at once](slow-resize-closes-every-port.md)
 - [A zone with most of the nodes kept its clients while it was split off](split-off-zone-keeps-its-clients.md)
 - [An event got a time from before a pause](stale-time-after-a-pause.md)
 - [Starting over activated a version unchecked](starting-over-activates-a-version.md)
 - [A ledger that started over gave out its forerunner's producer ids](starting-over-reuses-producer-ids.md)
 - [Starting over after a wrong clock stranded enqueued events](starting-over-strands-enqueued-events.md)
 - [A group of static members never read new partitions](static-group-misses-new-partitions.md)
+- [`status` called restarts safe that stopped all results](status-advised-restarts-that-stall.md)
+- [`status` said that results flow, blamed the wrong shard, or hid a cause](status-said-that-results-flow.md)
+- [librdkafka's default producer repeated events when a node was stopped](stopping-node-repeats-events.md)
 - [Empty rows, totals and unreadable timers were loaded](stray-rows-in-starting-tables.md)
 - [A stuck replica said that an output had no more records](stuck-replica-serves-empty-pages.md)
+- [Three spellings of decimals and times were misread](three-spellings-of-values.md)
 - [A time out of range was applied as the year 9999](time-is-clamped.md)
 - [A hotfix exited on every node while timers fired](timers-block-a-hotfix.md)
 - [Timers of two streams fired out of order](timers-of-two-streams-fire-out-of-order.md)
 - [A bucket that lists in no order left holes in the backup](unordered-listing-leaves-holes.md)
+- [Results that Kafka had yet to take filled the memory](unpublished-results-filled-the-memory.md)
+- [A web page under a name without a dot could read a ledger without tokens](web-pages-under-names-without-a-dot.md)

@@ -35,6 +35,10 @@ pub(crate) struct Clock {
     finished: LedgerTime,
     /// What that was when the lane last took events.
     working: LedgerTime,
+    /// For how long this replica has seen the lane take events, up to a step. A stall adds no more than
+    /// that, since one that began before the replica's start has had its step.
+    worked: Duration,
+    takes_events: bool,
     /// The times of the later batches in the log.
     unfinished: VecDeque<(Epoch, LedgerTime)>,
 }
@@ -48,6 +52,8 @@ impl Clock {
             at: now,
             finished,
             working: finished,
+            worked: Duration::ZERO,
+            takes_events: false,
             unfinished,
         }
     }
@@ -67,6 +73,7 @@ impl Clock {
         while let Some((_, time)) = self.unfinished.pop_front_if(|it| it.0 <= epoch) {
             self.finished = time;
         }
+        self.takes_events = takes_events;
         if takes_events {
             self.working = self.finished;
         }
@@ -74,8 +81,13 @@ impl Clock {
 
     /// The time for a batch that is cut now.
     pub fn step(&mut self, now: Duration) -> LedgerTime {
-        let latest = Duration::from_millis(self.working.plus(LONGEST_STEP).0);
-        self.time = latest.min(self.time + now.saturating_sub(self.at)).max(self.time);
+        let passed = now.saturating_sub(self.at);
+        if self.takes_events {
+            self.worked = (self.worked + passed).min(LONGEST_STEP);
+        }
+        let room = if self.takes_events { LONGEST_STEP } else { self.worked };
+        let latest = Duration::from_millis(self.working.plus(room).0);
+        self.time = latest.min(self.time + passed).max(self.time);
         self.at = now;
         LedgerTime::START.plus(self.time)
     }
@@ -84,6 +96,16 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restart_in_a_stall_adds_no_second_minute() {
+        let mut clock = Clock::resuming(LedgerTime(60_000), Duration::ZERO);
+        // The replica hears only after a second that the order log is full.
+        for second in 0..100 {
+            clock.handle_finished(Epoch(0), second == 0, Duration::from_secs(second));
+        }
+        assert_eq!(clock.step(Duration::from_secs(100)), LedgerTime(61_000));
+    }
 
     #[test]
     fn a_stall_adds_a_minute_at_most_though_epochs_go_on_finishing() {

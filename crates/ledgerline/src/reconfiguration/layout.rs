@@ -105,6 +105,8 @@ pub(crate) async fn apply_change(
     next.configure(config).check_zones()?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = pending {
+        // The release that made the proposal chose this, and not the operator.
+        next.layout.halves_shards = pending.identity.layout.halves_shards;
         if balances {
             // A command that is repeated would measure other numbers than its proposal has.
             next.layout.moved.clone_from(&pending.identity.layout.moved);

@@ -130,6 +130,7 @@ fn main() -> ExitCode {
     upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
     upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged(
     );
+    upgrades::a_resize_that_an_earlier_release_proposed_is_resumed();
     println!("test no build misreads a row ... ok");
     samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event();
     samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event();

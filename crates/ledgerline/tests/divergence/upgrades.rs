@@ -220,6 +220,25 @@ pub(crate) fn exit_at_proposal(application: Application) -> ! {
     panic!("the activation has ended: {:?}", Runtime::new().unwrap().block_on(activate));
 }
 
+/// Releases differ in whether a new layout halves its shards.
+pub fn a_resize_that_an_earlier_release_proposed_is_resumed() {
+    let site = Embedded::new();
+    let config = Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
+    let application = std::sync::Arc::new(crate::application());
+    Runtime::new().unwrap().block_on(async {
+        let store = CheckpointStore::open(&config.checkpoints).unwrap();
+        let mut identity = store.current_identity().await.unwrap();
+        identity.layout.halves_shards ^= true;
+        let tables = Vec::from_iter(application.tables().iter().map(|table| table.name()));
+        let proposal = serde_json::json!({
+            "identity": identity, "tables": tables, "expiring": [], "starts": [], "replacements": [],
+        });
+        store.propose(0, serde_json::from_value(proposal).unwrap()).await.unwrap();
+        let applied = ledgerline::reconfiguration::apply_layout(&application, &config, false, |_| ());
+        assert!(applied.await.unwrap());
+    });
+}
+
 /// Approves the pending proposal, as the command that made it would have.
 pub(crate) fn approve(site: &Embedded) {
     let config = Config::load(&site.path("ledger/ledgerline.toml")).unwrap();

@@ -46,6 +46,7 @@ pub fn touch_only_its_own_tables(site: &Site) {
     assert_eq!(site.sql("SELECT DISTINCT note FROM bank.accounts").unwrap(), "kept");
 
     // Nor may a reload, which deletes only the rows that the ledger lacks.
+    site.sql("ALTER TABLE notes REPLICA IDENTITY FULL").unwrap();
     site.sql("INSERT INTO bank.accounts VALUES (777, 7); DROP TABLE bank.excluded").unwrap();
     pay(site, 30, json!({ "from": 1, "to": 0, "amount": 4 }));
     eventually("it is loaded", || site.sql("TABLE bank.excluded").ok());

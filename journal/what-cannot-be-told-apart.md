@@ -1,0 +1,49 @@
+# Wrong answers whose two cases cannot be told apart
+
+Each of these known issues has two histories in which the ledger sees the same bytes, and which need different answers.
+So no rule is right in both. This entry gives the pair, what was tried or weighed, and why the rule is as it is.
+
+## All clocks are ahead at a start
+
+A ledger that was down for two days, and one whose clocks leapt two days during a reboot, read the same log and the same
+clocks. The first must fire tomorrow's timers, and the second must not. (`fast_clock_at_a_start_fires_timers_early`)
+
+| option | why not |
+| --- | --- |
+| Wait for an operator after a long gap | Every long outage would then need one. |
+| Ask the checkpoint store's clock | A folder has the machine's own. S3 refuses a node that is 15 minutes off anyway. |
+| After the correction, let `now()` count on from the wrong time | Further timers would fire early, for as long as the ledger runs. Standing still only delays them. |
+| A command that sets `now()` back | It breaks the promise that `now()` never runs backwards, on which the order of enqueued events and a backup's moments rely. It was not built. |
+
+So nothing is deleted by such a clock, and starting over remains the way out of a long wait. That last part is a choice, and no proof.
+
+## A registry denies an id
+
+An id that was never registered, and one that a lagging server has yet to learn, get the same 404. Waiting for ever lets
+one stray record stop its partition, and the documents promise that it does not. Rejecting at once lost valid events.
+(`denying_registry_rejects_valid_events`)
+
+The wait was 1 s, and is now 90 s. A first try began that wait anew for each record, and
+[stalled healthy partitions](bugs/an-unknown-schema-id-holds-its-partition-again-and-again.md). Asking whether the
+registry has a higher id would not help, as a stray id is as likely to be above all others.
+
+## A cut copy of a CSV file
+
+A copy that lacks its last lines is byte for byte the export of a table that lacks those rows. A trailer or a count in
+the header would tell them apart, and would break every program that loads an export as plain CSV. The folder's
+`snapshot.json` has the counts, Parquet files have a footer, and a load says when it could check neither.
+(`cut_copy_of_an_export_loads`)
+
+## An HTTP reader that sends no history
+
+After a failover, `offset=20` from a reader of the old history is the same request as from a reader of the new one.
+Refusing both would break all readers that follow the documents of 0.2.0. Letting offsets leap at a failover would
+break the counts in the feed's markers. (`http_reader_without_history_skips_records`)
+
+## Protobuf's message indexes
+
+For a text with a `map` field before two nested messages, the index 1 is the second message to Confluent's Java
+serializer, and the first to its Go serializer. Release 0.2.0 counted as Go does, and
+[swapped Java's payer and payee](bugs/protobuf-map-shifts-nested-messages.md). Refusing every such index would reject
+both clients' valid events. The ledger counts as the registry's own Java library does, and so as Kafka Connect does. A
+file that declares its nested messages first suits both. (`go_serializers_nested_message_is_another`)

@@ -44,6 +44,6 @@ break the counts in the feed's markers. (`http_reader_without_history_skips_reco
 
 For a text with a `map` field before two nested messages, the index 1 is the second message to Confluent's Java
 serializer, and the first to its Go serializer. Release 0.2.0 counted as Go does, and
-[swapped Java's payer and payee](bugs/protobuf-map-shifts-nested-messages.md). Refusing every such index would reject
+[swapped Java's payer and payee](bugs/protobuf-map-shifts-messages.md). Refusing every such index would reject
 both clients' valid events. The ledger counts as the registry's own Java library does, and so as Kafka Connect does. A
 file that declares its nested messages first suits both. (`go_serializers_nested_message_is_another`)

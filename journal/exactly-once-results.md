@@ -65,7 +65,7 @@ The broker's next sequence says how many results the stuck batch has, so either 
 50 s of when this replica last knew the end, and nodes check that brokers remember a producer for a minute longer than they keep a silent connection.
 `a_batch_that_is_stuck_above_the_high_watermark_…` failed before the change, and the engine's simulation now holds commits back. No test makes a real broker's high watermark stick.
 
-**What is left.** If both replicas restart meanwhile, the stuck batch is another writer's, or it is of posted events whose results a checkpoint has already freed from memory, the partition waits until that replica fetches again, somebody writes, or a leader is elected.
+**What is left.** [A restart](bugs/stuck-high-watermark-outlasted-a-restart.md) and [another writer's batch](bugs/results-waited-though-kafka-ran.md) were dealt with later. If the broker has forgotten the ledger's producer, or soon will, the partition waits until that replica fetches again, somebody writes, or a leader is elected.
 
 ## Compression
 

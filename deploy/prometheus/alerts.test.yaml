@@ -77,6 +77,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="unsynced_transactions",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="unused_partitions",subject="notices",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="certificate_expiring",subject="node.pem",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="certificate_expired",subject="node.pem",job="ledgerline",instance="a"}
@@ -93,6 +95,7 @@ tests:
           - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsafeTopic"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsyncedTransactions"}', value: 1 }
+          - { labels: '{alertname="LedgerlineUnusedPartitions"}', value: 1 }
           - { labels: '{alertname="LedgerlineCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="LedgerlineCertificateExpired"}', value: 1 }
           - { labels: '{alertname="LedgerlineRenewalRefused"}', value: 1 }

@@ -149,6 +149,13 @@ groups:
           summary: "A power cut can undo producers' committed transactions."
           runbook: docs/reference/runbooks.md#ledgerlineunsyncedtransactions
 
+      - alert: LedgerlineUnusedPartitions
+        expr: max by (job, subject) (ledgerline_alert{kind="unused_partitions"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Topic {{ $labels.subject }} has partitions that the ledger leaves empty."
+          runbook: docs/reference/runbooks.md#ledgerlineunusedpartitions
+
       - alert: LedgerlineCertificateExpiring
         expr: max by (job, instance, subject) (ledgerline_alert{kind="certificate_expiring"}) == 1
         labels: { severity: warning }

@@ -22,12 +22,19 @@ the checkpoints at once, however many partitions there were.
   how many it has skipped.
 - Recalled results have a bound, and partitions take turns. One whose broker has stalled gives its room up after 5 s.
 
+With that alone, the first script passed, but its node still grew by 3 MiB a second, to 823 MiB after 150 s. We first
+suspected buffers that small pieces kept alive. The cause was threads: recalls from a store in a folder started 189, each
+of which held about 2 MiB in the allocator. They took turns at later work, so none ever idled for the 10 s after which it
+would have ended. They now end after 20 ms, and the same run peaks at 321 MiB.
+
 | other option | why not |
 | --- | --- |
 | Hold posted events back too | An outage of Kafka is promised to delay no HTTP request. |
 | Tell peers of the backlog | One replica that is cut off from Kafka would hold back the whole ledger. |
 
-**Cost.** Results that were dropped need the checkpoint store in order to be published. A replica that has not reached
+**Cost.** Results that were dropped need the checkpoint store or
+[a local copy](results-waited-though-kafka-ran.md) in order to be published. A replica that has not reached
 Kafka no longer holds timers back, as one that has lost Kafka never did.
 
-**Tests.** `crates/publisher/tests/publisher/memory.rs`, and the test in `crates/runtime/src/log/early.rs`.
+**Tests.** `crates/publisher/tests/publisher/memory.rs`, and the tests in `crates/runtime/src/log/early.rs` and
+`crates/checkpoints/src/objects.rs`.

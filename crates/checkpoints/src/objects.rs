@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
@@ -33,6 +33,9 @@ const UPLOADS_AT_ONCE: usize = 8;
 const RANGES_AT_ONCE: usize = 32;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
+/// The allocator keeps a few MiB for each thread until that ends, and a burst of requests to a folder
+/// starts hundreds. They take turns at later work, so they end only if they may idle very briefly.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(20);
 /// A new volume has this folder, and only root may read it.
 const UNREADABLE_FOLDER: &str = "lost+found";
 
@@ -40,6 +43,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.min(4)).thread_name("checkpoints").enable_all();
+    builder.thread_keep_alive(IDLE_THREAD_LIFE);
     if planted!("uploads-have-a-low-priority") {
         builder.on_thread_start(ledgerline_support::background::lower_priority);
     }
@@ -455,5 +459,33 @@ impl Objects {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod thread_tests {
+    use std::cell::Cell;
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn the_threads_of_a_burst_end_though_a_little_work_goes_on() {
+        const THREADS: usize = 32;
+        thread_local!(static HELD: Cell<Option<Arc<Barrier>>> = const { Cell::new(None) });
+        let all_here = Arc::new(Barrier::new(THREADS));
+        let meet = |all_here: Arc<Barrier>| {
+            spawn_blocking(move || {
+                all_here.wait();
+                HELD.set(Some(all_here));
+            })
+        };
+        block_on(future::join_all(vec![all_here.clone(); THREADS].into_iter().map(meet)));
+        let have_ended = (0..300).any(|_| {
+            block_on(spawn_blocking(|| ()));
+            std::thread::sleep(Duration::from_millis(100));
+            Arc::strong_count(&all_here) < THREADS / 2
+        });
+        assert!(have_ended);
     }
 }

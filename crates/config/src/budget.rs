@@ -128,6 +128,12 @@ impl Budget {
         }
     }
 
+    /// How much of one fetch is decompressed at a time. Each lane may get that much before it pauses,
+    /// and the rest is fetched again.
+    pub fn expanded_fetch_bytes(self) -> u64 {
+        (self.memory_bytes / 4 / self.lanes).clamp(2 << 20, 16 << 20) as u64
+    }
+
     /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.
     pub fn spill_bytes(self) -> usize {
         self.scaled_down.map_or(self.buffer_bytes(1), |it| it.spill_bytes)

@@ -37,7 +37,7 @@ use self::brokers::{Brokers, Timings};
 use self::lag::{Lag, Monitor};
 pub use self::lost_disk::give_up_disks;
 use self::results::{Destinations, Publishing};
-pub use self::results::{LastResult, Provenance, Published};
+pub use self::results::{LastResult, LocalCopies, Provenance, Published};
 pub use self::sources::skip_arguments;
 use self::sources::{Coordinators, Landmarks, Sources, Wishes};
 pub use self::start::Start;
@@ -69,7 +69,7 @@ impl KafkaLog {
     /// Waits until the brokers answer, however long that takes, and checks the ledger's topics.
     /// Then it starts the work for the replica that owns `bulletins`, which resumes from `checkpoint`.
     pub async fn start(
-        (config, budget): (&KafkaConfig, Budget),
+        (config, budget, copies): (&KafkaConfig, Budget, Option<LocalCopies>),
         application: &Application,
         identity: &Identity,
         (bulletins, caught_up, provenance): (Bulletins, CaughtUp, watch::Receiver<Provenance>),
@@ -86,7 +86,8 @@ impl KafkaLog {
         let trimmer = Trimmer::new(&client, ids, (&topics, &landmarks), checkpoint_store);
         let trimmer = Arc::new(trimmer);
         let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
-        let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };
+        let destinations =
+            Destinations { withheld: audit.withheld(), copies, ..Destinations::of(&names) };
         let (results, sink) = ((destinations, budget.publisher()), inputs.clone());
         let publishing = Publishing::start(
             &client,

@@ -39,6 +39,12 @@ impl Connection {
         Self { broker, transport: Arc::new(transport), client }
     }
 
+    /// Makes a new connection's oversized responses wait for this room.
+    pub(crate) fn within(self, room: &crate::room::Room) -> Self {
+        self.transport.read_within(room.clone());
+        self
+    }
+
     /// The broker at the other end.
     pub fn broker(&self) -> BrokerId {
         self.broker

@@ -56,6 +56,7 @@ mod producers;
 mod release;
 mod replicas;
 mod rights;
+mod room;
 mod security;
 mod settings;
 mod transport;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
+use crate::room::Room;
 use crate::security::Handshake;
 use crate::versions::{self, Api, Served};
 use crate::{Error, Result};
@@ -51,6 +52,7 @@ struct State {
     reason: OnceLock<String>,
     /// When the broker's last throttle ends, if it has ever asked for one.
     quiet_until: Mutex<Option<Instant>>,
+    room: OnceLock<Room>,
 }
 
 impl State {
@@ -76,10 +78,15 @@ impl State {
 impl Transport {
     pub fn open(address: String, handshake: Arc<Handshake>, served: Arc<Served>) -> Self {
         let (requests, queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let (broken, reason, quiet_until) = Default::default();
-        let state = Arc::new(State { address, broken, reason, quiet_until });
+        let (broken, reason, quiet_until, room) = Default::default();
+        let state = Arc::new(State { address, broken, reason, quiet_until, room });
         tokio::spawn(drive(state.clone(), handshake, queue));
         Self { requests, next_correlation_id: AtomicI32::new(0), state, served }
+    }
+
+    /// Makes oversized responses wait for this room. It must come before the first request.
+    pub fn read_within(&self, room: Room) {
+        self.state.room.get_or_init(|| room);
     }
 
     /// Queues the request now, so that requests leave in the order of the calls.
@@ -175,7 +182,11 @@ pub async fn exchange<R: Api>(socket: &mut Socket, request: &R) -> anyhow::Resul
     let version = *R::SPOKEN.end();
     socket.write_all(&encode(request, version, 0)?).await?;
     socket.flush().await?;
-    Ok(decode::<R>(read_frame(socket, MAX_LOGIN_RESPONSE_BYTES).await?, version, 0)?)
+    Ok(decode::<R>(
+        read_frame(socket, MAX_LOGIN_RESPONSE_BYTES, &OnceLock::new()).await?,
+        version,
+        0,
+    )?)
 }
 
 async fn drive(
@@ -188,7 +199,7 @@ async fn drive(
         let (reader, writer) = ledgerline_security::split(handshake.connect(&state.address).await?);
         tokio::select! {
             ended = write_requests(&state, writer, &mut queue, sent) => ended,
-            ended = read_responses(reader, &mut unanswered) => ended,
+            ended = read_responses(&state, reader, &mut unanswered) => ended,
         }
     };
     if let Some(Err(error)) = state.broken.run_until_cancelled(exchange).await {
@@ -224,23 +235,38 @@ async fn write_requests(
 
 /// Reads even when nothing is asked, so that a broker that hangs up is noticed at once.
 async fn read_responses(
+    state: &State,
     reader: impl AsyncRead + Unpin,
     unanswered: &mut mpsc::Receiver<Reply>,
 ) -> io::Result<Infallible> {
     let mut reader = BufReader::new(reader);
     loop {
-        let frame = read_frame(&mut reader, MAX_RESPONSE_BYTES).await?;
+        let frame = read_frame(&mut reader, MAX_RESPONSE_BYTES, &state.room).await?;
         let reply = unanswered.try_recv().map_err(|_| not_kafka())?;
         // The caller may have stopped waiting.
         let _ = reply.to.send(frame);
     }
 }
 
-async fn read_frame(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
+async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+    room: &OnceLock<Room>,
+) -> io::Result<Bytes> {
     let size_bytes = reader.read_u32().await? as usize;
     if size_bytes > max_bytes {
         return Err(io::Error::other(TOO_LARGE));
     }
+    match room.get() {
+        Some(room) => room.admit(size_bytes, read_exactly(reader, size_bytes)).await,
+        None => read_exactly(reader, size_bytes).await,
+    }
+}
+
+async fn read_exactly(
+    reader: &mut (impl AsyncRead + Unpin),
+    size_bytes: usize,
+) -> io::Result<Bytes> {
     let mut frame = BytesMut::with_capacity(size_bytes).limit(size_bytes);
     while frame.has_remaining_mut() {
         if reader.read_buf(&mut frame).await? == 0 {

@@ -166,6 +166,9 @@ pub enum Output {
         /// The count of the first one wanted.
         first: u64,
     },
+    /// These unpublished results have left memory, and may be recalled. Checkpoints hold them, so
+    /// the shell need not keep them.
+    Dropped(Vec<Results>),
     /// Pass on as the engine's `Input::Published`.
     Published(Vec<Published>),
     /// Pass on as the engine's `Input::Backlog`.

@@ -17,7 +17,8 @@
 //! - has been counted up to, so that no sibling's batch that was under way is overlooked.
 //!
 //! The one exception is a batch that is stuck above the high watermark. It is sent again as it is,
-//! for as long as the broker is sure to remember it, also by a replica that has started since.
+//! for as long as the broker is sure to remember it, also by a replica that has started since. If
+//! it is another writer's, the broker's memory of the ledger's sequence stands in for the count.
 //!
 //! Ends are also read while idle. A result stays in memory until it is both published and in a
 //! complete checkpoint; after that a lost tail is recalled from the checkpoints. Unpublished results
@@ -355,6 +356,7 @@ impl Publisher {
     /// Frees what is safe elsewhere, and says what has changed.
     fn report(&mut self, now: Duration) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut dropped = Vec::new();
         // Results that are too few to hold back any event need not depend on the checkpoint store.
         // All partitions count, so that one which stalls during an outage of it changes nothing.
         let room_bytes = self.settings.backlog_bytes / 4;
@@ -370,9 +372,9 @@ impl Publisher {
             // The clients of posted events do not wait for Kafka, so neither does their memory.
             let is_stalled = partition.is_posted() || outlet.is_stalled(now, &self.settings);
             let is_over_share = outlet.recallable_bytes(self.checkpointed) > share_bytes;
-            outlet.free(self.checkpointed, is_stalled && is_over_share);
+            outlet.free(self.checkpointed, is_stalled && is_over_share, &mut dropped);
             if is_overrun && is_over_share {
-                outlet.shed(self.checkpointed);
+                outlet.shed(self.checkpointed, &mut dropped);
             }
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
@@ -384,6 +386,7 @@ impl Publisher {
                 false => outlet.unpublished_bytes(),
             };
         }
+        self.outputs.extend((!dropped.is_empty()).then_some(Output::Dropped(dropped)));
         self.outputs.extend((!published.is_empty()).then_some(Output::Published(published)));
         self.outputs.extend((!flushed.is_empty()).then_some(Output::Flushed(flushed)));
         let bound_bytes = self.settings.backlog_bytes / if self.backlogged { 2 } else { 1 };

@@ -6,6 +6,7 @@
 
 mod alerts;
 mod link;
+mod local_copies;
 mod published;
 mod signature;
 mod topics;
@@ -30,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::alerts::Troubles;
 use self::link::Link;
+pub use self::local_copies::LocalCopies;
 pub use self::published::{LastResult, Provenance, Published};
 pub use self::signature::SIGNATURE_HEADER;
 use self::topics::ResultsTopics;
@@ -64,7 +66,7 @@ impl Publishing {
     /// Starts publishing `shard`'s results from `checkpoint` on.
     pub fn start(
         client: &Client,
-        (destinations, settings): (Destinations, Settings),
+        (mut destinations, settings): (Destinations, Settings),
         identity: &Identity,
         (shard, provenance): (ShardId, watch::Receiver<Provenance>),
         checkpoint: &Checkpoint,
@@ -79,6 +81,7 @@ impl Publishing {
             checkpoint_store.release_results(*partition, origin.count);
         }
         let shell = Shell {
+            copies: destinations.copies.take(),
             publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
             lanes: checkpoint.lanes.clone(),
@@ -165,6 +168,7 @@ struct Shell {
     provenance: watch::Receiver<Provenance>,
     client: Client,
     checkpoint_store: CheckpointStore,
+    copies: Option<LocalCopies>,
     inputs: Inputs,
     started_at: Instant,
     /// A link travels with its request, and comes back with the answer unless it broke.
@@ -306,7 +310,13 @@ impl Shell {
             }
             Output::Send(broker, request) => self.send(broker, request),
             Output::Recall { partition, first } => self.recall(partition, first),
+            Output::Dropped(results) => {
+                if let Some(copies) = &self.copies {
+                    copies.keep(results);
+                }
+            }
             Output::Published(published) => {
+                self.copies.iter().for_each(|copies| copies.release(&published));
                 self.timings.published(&published);
                 published.iter().for_each(|it| self.note_marks(it.partition));
                 self.inputs.send(ledgerline_engine::Input::Published(published))
@@ -359,7 +369,14 @@ impl Shell {
             (self.checkpoint_store.clone(), self.topics.partition(partition));
         let epoch = self.recalled_epochs.get(&partition).copied();
         tracing::info!("{place} has only {first} results; filling it from checkpoints");
+        let copies = self.copies.clone();
         self.under_way.spawn(async move {
+            if let Some(copies) = copies
+                && let results = copies.recall(partition, first).await
+                && !results.is_empty()
+            {
+                return Ok((Input::Recalled(partition, results), None));
+            }
             let results = match checkpoint_store.results_after(partition, first, epoch).await {
                 Err(error) if error.is_retryable() => {
                     tracing::warn!("cannot fill {place} yet: {error}");

@@ -91,7 +91,8 @@ impl Published {
         let topics = identity.layout.live_outputs().map(|output| {
             (StreamTopic::Output(output.id), format!("{}{}", config.topic_prefix, output.name))
         });
-        let destinations = Destinations { topics: topics.collect(), withheld: Arc::default() };
+        let destinations =
+            Destinations { topics: topics.collect(), withheld: Arc::default(), copies: None };
         let published = &Self::of(config, destinations, identity)?;
         let ask = async |partition| {
             let last = persist(|| published.search(partition, Duration::MAX)).await?;

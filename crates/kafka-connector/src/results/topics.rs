@@ -10,6 +10,7 @@ use ledgerline_protocol::{Layout, Partition, ShardId, StreamTopic};
 use ledgerline_publisher::{Broker, Leader};
 use parking_lot::Mutex;
 
+use super::local_copies::LocalCopies;
 use super::signature::Signer;
 use crate::TopicNames;
 use crate::topics::is_lost;
@@ -23,13 +24,15 @@ pub struct Destinations {
     pub topics: BTreeMap<StreamTopic, String>,
     /// Those that are not safe to write to.
     pub withheld: Withheld,
+    /// Where results that leave memory unpublished are kept, beside the checkpoints.
+    pub copies: Option<LocalCopies>,
 }
 
 impl Destinations {
     pub(crate) fn of(names: &TopicNames) -> Destinations {
         let written = names.topics().filter(|topic| !matches!(topic, StreamTopic::Source(_)));
         let topics = written.map(|topic| (topic, names.of(topic).to_owned())).collect();
-        Destinations { topics, withheld: Withheld::default() }
+        Destinations { topics, withheld: Withheld::default(), copies: None }
     }
 }
 

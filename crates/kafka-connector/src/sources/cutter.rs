@@ -11,9 +11,9 @@ use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark,
 use ledgerline_protocol::{Chunk, ChunkBuilder, Metadata, Partition, Position, Trail};
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
-const FETCH_BYTES: u64 = 16 << 20;
-/// How many bytes each unreadable offset of a faulty batch counts for toward [`FETCH_BYTES`].
+/// How much a short cut decompresses, counting what it passes over.
+const SHORT_CUT_BYTES: u64 = 16 << 20;
+/// How many bytes each unreadable offset of a faulty batch counts for.
 const UNREADABLE_BYTES: u64 = 16;
 
 /// How much a cut may decompress.
@@ -40,6 +40,8 @@ pub struct Cutter<'a> {
     open: ChunkBuilder,
     cut: Cut,
     read_bytes: u64,
+    /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
+    most_bytes: u64,
     may_pass: &'a MayPass<'a>,
 }
 
@@ -93,7 +95,7 @@ impl<'a> Cutter<'a> {
         from: Position,
         (fetched, doubted): (&Fetched, Option<i64>),
         scratch: &mut Scratch,
-        effort: Effort,
+        (effort, most_bytes): (Effort, u64),
         may_pass: &'a MayPass<'a>,
     ) -> Cut {
         let gap = fetched.gaps().find(|gap| !may_pass(from, gap));
@@ -108,9 +110,18 @@ impl<'a> Cutter<'a> {
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
         let kafka::Position { offset: first_offset, leader_epoch: first_epoch } = fetched.from;
         let cut = Cut { chunks: Vec::new(), to: from, rest, fault: None };
-        let mut cutter =
-            Self { partition, first_offset, first_epoch, from, open, cut, read_bytes: 0, may_pass };
-        let mut budget_bytes = if effort == Effort::Short { FETCH_BYTES } else { u64::MAX };
+        let mut cutter = Self {
+            partition,
+            first_offset,
+            first_epoch,
+            from,
+            open,
+            cut,
+            read_bytes: 0,
+            most_bytes,
+            may_pass,
+        };
+        let mut budget_bytes = if effort == Effort::Short { SHORT_CUT_BYTES } else { u64::MAX };
         let flow = fetched.committed().try_for_each(|batch| match batch {
             Ok(batch) => cutter.add(&batch, scratch, &mut budget_bytes),
             // The consumer has already verified these batches, so an error here means that the
@@ -214,7 +225,7 @@ impl<'a> Cutter<'a> {
     #[inline]
     fn count(&mut self, size_bytes: u64) -> ControlFlow<()> {
         self.read_bytes += size_bytes;
-        if self.read_bytes < FETCH_BYTES { Continue(()) } else { Break(()) }
+        if self.read_bytes < self.most_bytes { Continue(()) } else { Break(()) }
     }
 
     #[inline]

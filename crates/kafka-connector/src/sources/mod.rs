@@ -88,6 +88,7 @@ pub struct Sources {
     sent_bytes: VecDeque<usize>,
     /// What was fetched before its partition was paused is dropped if it expands beyond this.
     paused_bytes: usize,
+    cut_bytes: u64,
 }
 
 struct Source {
@@ -151,6 +152,7 @@ impl Sources {
             long_cuts: Arc::new(Semaphore::new(LONG_CUTS)),
             sent_bytes: VecDeque::new(),
             paused_bytes,
+            cut_bytes: budget.expanded_fetch_bytes(),
         }
     }
 
@@ -337,10 +339,18 @@ impl Sources {
         if let Some(gap) = self.source(name).sequences.pass(&fetched) {
             self.holds.report_producer_gap(name, gap);
         }
+        let cut_bytes = self.cut_bytes;
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();
             let may_pass = |at, gap: &Range<i64>| holds.may_pass(partition, old_gaps, at, gap);
-            Cutter::cut(partition, position, (fetched, doubted), scratch, effort, &may_pass)
+            Cutter::cut(
+                partition,
+                position,
+                (fetched, doubted),
+                scratch,
+                (effort, cut_bytes),
+                &may_pass,
+            )
         };
         let cut = cut_with(&fetched, &mut self.scratch, Effort::Short);
         if cut.rest != Rest::Unread || cut.to != position || overtaken {

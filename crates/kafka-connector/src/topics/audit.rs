@@ -95,7 +95,8 @@ impl Audit {
         });
     }
 
-    /// One alert for each topic that has unsafe settings or too few replicas, and for each such broker.
+    /// One alert for each topic that has unsafe settings, too few replicas or unused partitions,
+    /// and for each such broker.
     pub fn alerts(&self) -> Vec<Alert> {
         const WITHHELD: &str = "until then, this node keeps its results in the checkpoint store";
         let (seen, metadata, names) =
@@ -118,11 +119,14 @@ impl Audit {
             subject: format!("broker {broker}"),
             message: format!("{problem}. Until then, this node publishes no result"),
         };
+        let unused =
+            |(subject, message)| Alert { kind: "unused_partitions".into(), subject, message };
         let lost = self.topics.lost.lock();
         let of_topics = audited(names).filter(|(name, _)| !lost.contains_key(*name));
         of_topics
             .filter_map(alert)
             .chain(self.unsafe_brokers.lock().iter().map(of_broker))
+            .chain(names.with_unused_partitions(&metadata).into_iter().map(unused))
             .collect()
     }
 

@@ -65,6 +65,9 @@ impl Checkup {
                     .extend(check_unused(client, name).await.err().map(|it| it.to_string()));
             }
         }
+        self.warnings.extend(
+            names.with_unused_partitions(&metadata).into_iter().map(|(_, warning)| warning),
+        );
         for (broker, count) in out_of_sync {
             let lack = format!("so {count} of the ledger's partitions lack a copy");
             match metadata.is_alive(broker) {

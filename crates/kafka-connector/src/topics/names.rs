@@ -6,8 +6,8 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::KafkaIdentity;
-use ledgerline_kafka::TopicPartition;
-use ledgerline_protocol::{Layout, Partition, StreamTopic};
+use ledgerline_kafka::{Metadata, TopicPartition};
+use ledgerline_protocol::{Layout, OutputId, Partition, StreamTopic};
 
 use super::recorded_id;
 use super::settings::Role;
@@ -16,6 +16,8 @@ use super::settings::Role;
 #[derive(Clone, Debug)]
 pub struct TopicNames {
     names: BTreeMap<StreamTopic, String>,
+    /// How many partitions each output that is routed by key uses.
+    used_partitions: BTreeMap<StreamTopic, usize>,
     streams: u16,
     group: String,
 }
@@ -26,7 +28,11 @@ impl TopicNames {
         let (prefix, mut names) = (&config.topic_prefix, layout.topic_names(application));
         names.values_mut().for_each(|name| name.insert_str(0, prefix));
         let group = format!("{prefix}{}.ledgerline", application.name());
-        Self { names, streams: application.streams().len() as u16, group }
+        let keyed = layout.live_outputs().filter(|output| output.id != OutputId::MARKERS);
+        let used_partitions = keyed
+            .map(|output| (StreamTopic::Output(output.id), output.partitions as usize))
+            .collect();
+        Self { names, used_partitions, streams: application.streams().len() as u16, group }
     }
 
     /// The topic that a stream's events arrive in.
@@ -66,6 +72,21 @@ impl TopicNames {
 
     pub(crate) fn source_partition(&self, partition: Partition) -> TopicPartition {
         TopicPartition::new(self.source(partition.stream), partition.index as i32)
+    }
+
+    /// Each output whose topic has more partitions than the ledger uses, with a warning.
+    pub(super) fn with_unused_partitions(&self, metadata: &Metadata) -> Vec<(String, String)> {
+        let warning = |(topic, &used): (&StreamTopic, &usize)| {
+            let name = self.names.get(topic)?;
+            let count = metadata.topic(name).ok()?.partitions.len();
+            let message = format!(
+                "topic `{name}` has {count} partitions, but the ledger writes only to the first \
+                 {used}, so that each key stays in one. No record is lost, but a join that expects \
+                 keys to be spread over {count} partitions misses matches"
+            );
+            (count > used).then(|| (name.clone(), message))
+        };
+        self.used_partitions.iter().filter_map(warning).collect()
     }
 
     /// Fails unless these are the names that the ledger was created with.

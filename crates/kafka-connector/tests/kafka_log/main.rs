@@ -163,7 +163,7 @@ impl Ledger {
         let checkpoint_store = self.checkpoint_store();
         let (sender, inputs) = Inputs::new();
         let Self { config, application, .. } = self;
-        let config = (config, Budget::new(8 << 30, application, &identity.layout));
+        let config = (config, Budget::new(8 << 30, application, &identity.layout), None);
         let caught_up = CaughtUp::new(1);
         let provenance = kafka::Provenance { read: [(LANE, READ)].into(), ..Default::default() };
         let provenance = watch::Sender::new(provenance);

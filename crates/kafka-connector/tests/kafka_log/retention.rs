@@ -117,6 +117,21 @@ async fn a_topic_made_unsafe_under_a_running_node_raises_an_alert_until_it_is_fi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn partitions_that_are_added_to_an_output_raise_an_alert() {
+    let mut ledger = Ledger::planned(shared_broker(), 1);
+    let application = ledgerline_api::Application::builder("desk", 1).stream::<Note>("notes", 2);
+    let notices = ledgerline_api::Output::<String>::new("notices");
+    ledger.application = application.output(notices, 2).build().unwrap();
+    ledger.layout = Layout::new(&ledger.application, 1, 1, 1);
+    ledger.create().await.unwrap();
+    let (node, topic) = (ledger.start().await, format!("{}notices", ledger.config.topic_prefix));
+    assert_eq!(alert(&node, "unused_partitions"), None);
+    ledger.client.grow_topic(&topic, 5).await.unwrap();
+    eventually("it alerts", async || alert(&node, "unused_partitions").is_some()).await;
+    assert_says(alert(&node, "unused_partitions").unwrap(), &[&topic, "5 partitions", "first 2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_owns_the_sources_of_its_interrupted_init_and_nobody_elses() {
     let mut ledger = Ledger::new().await;
     ledger.create().await.unwrap();

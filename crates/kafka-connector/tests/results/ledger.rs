@@ -14,7 +14,7 @@ use ledgerline_kafka::{
     BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, NewTopic,
     OffsetOf, Position, ProducerSequence, Scratch, TopicPartition,
 };
-use ledgerline_kafka_connector::results::{Destinations, Publishing};
+use ledgerline_kafka_connector::results::{Destinations, LocalCopies, Publishing};
 use ledgerline_local::TestCluster;
 use ledgerline_protocol::{
     Checkpoint, Epoch, Layout, NodeId, Partition, Results, ShardId, SourceState, StreamTopic,
@@ -35,7 +35,7 @@ pub fn first_partition() -> TopicPartition {
     TopicPartition::new(TOPIC, 0)
 }
 
-fn partitions() -> impl Iterator<Item = Partition> {
+pub fn partitions() -> impl Iterator<Item = Partition> {
     (0..PARTITIONS).map(|index| Partition::of_source(StreamId(0), index))
 }
 
@@ -129,6 +129,11 @@ impl Ledger {
         )
     }
 
+    /// A replica that has next to no memory for unpublished results.
+    pub fn cramped_replica(&self) -> Replica {
+        self.replica_with(&self.runtime, Settings { backlog_bytes: 100, ..Settings::default() })
+    }
+
     /// Merges and collects, and returns the number of the first result that each partition still has there.
     pub fn oldest_kept(&self) -> Vec<u64> {
         let retention = ledgerline_checkpoints::Retention { checkpoints: 1, grace: Duration::ZERO };
@@ -151,6 +156,7 @@ impl Ledger {
                 Destinations {
                     topics: [(StreamTopic::Results(StreamId(0)), TOPIC.to_owned())].into(),
                     withheld: Default::default(),
+                    copies: Some(LocalCopies::new(self.kafka.dir().into(), 1 << 20)),
                 },
                 settings,
             ),

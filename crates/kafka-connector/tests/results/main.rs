@@ -142,6 +142,32 @@ fn a_tail_lost_while_idle_is_published_again_from_checkpoints_and_memory() {
 }
 
 #[test]
+fn a_partition_that_is_far_behind_goes_on_without_the_store() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    ledger.kafka.kill_broker(0);
+    let replica = ledger.cramped_replica();
+    replica.publish(1..21, true);
+    ledger.checkpoint(10);
+    replica.publishing.checkpointed(Epoch(10));
+    let store = ledger.kafka.dir().join("store");
+    fs::rename(&store, store.with_extension("away")).unwrap();
+    fs::write(store, "a file in place of the folder fails every request").unwrap();
+    ledger.kafka.restart();
+    ledger.assert_holds(1..21);
+}
+
+#[test]
+fn results_that_the_publisher_was_never_given_come_from_the_checkpoints() {
+    let mut ledger = Ledger::create(TestCluster::steady_broker());
+    let replica = ledger.replica();
+    ledger.checkpoint(10);
+    replica.publishing.skip(ledger::partitions().map(|each| (each, 10 * PER_EPOCH)).collect());
+    ledger.assert_holds(1..11);
+    replica.publish(11..13, true);
+    ledger.assert_holds(1..13);
+}
+
+#[test]
 fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back() {
     let mut ledger = Ledger::create(TestCluster::kafka(1));
     ledger.checkpoint(2);

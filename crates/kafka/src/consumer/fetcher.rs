@@ -177,7 +177,7 @@ impl Fetcher {
         let connection = match &self.connection {
             Some(connection) if !connection.is_broken() => connection,
             _ => {
-                let connection = self.shared.client.connect(self.broker)?;
+                let connection = self.shared.client.connect(self.broker)?.within(&self.shared.room);
                 let mut state = self.shared.state.lock();
                 state.connections += 1;
                 self.connection_number = state.connections;

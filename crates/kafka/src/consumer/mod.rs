@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::room::Room;
 use crate::{Client, Error, Fetched, Position, TopicId, TopicPartition};
 
 /// How a [`Consumer`] fetches.
@@ -27,7 +28,8 @@ pub struct ConsumerOptions {
     pub eager_pace: Duration,
     /// The most that one fetch brings from one partition, unless a single batch is larger.
     pub partition_bytes: usize,
-    /// The most that one fetch brings in all, unless a single batch is larger.
+    /// The most that one fetch brings in all, unless a single batch is larger. Batches of over twice
+    /// this size wait until earlier such deliveries are dropped, once those take 16 times as much.
     pub total_bytes: usize,
 }
 
@@ -92,6 +94,7 @@ pub struct Deliveries {
 struct Shared {
     client: Client,
     options: ConsumerOptions,
+    room: Room,
     state: Mutex<State>,
     /// Wakes the fetch loops that have nothing to ask for.
     changed: watch::Sender<()>,
@@ -122,7 +125,9 @@ impl Consumer {
     /// Starts a consumer that follows nothing yet.
     pub fn start(client: &Client, options: ConsumerOptions) -> (Consumer, Deliveries) {
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { client: client.clone(), options, state, changed });
+        // A batch of the size that Kafka allows by default is no giant, whatever the limits are.
+        let room = Room::new(2 * options.total_bytes.max(1 << 20));
+        let shared = Arc::new(Shared { client: client.clone(), options, room, state, changed });
         let (deliver, queue) = mpsc::channel(2);
         let fetchers = tokio::spawn(fetcher::run_all(shared.clone(), deliver));
         let deliveries = Deliveries {

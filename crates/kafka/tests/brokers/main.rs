@@ -4,6 +4,7 @@ mod bad_disks;
 mod faults;
 #[path = "../forgery/mod.rs"]
 mod forgery;
+mod giant_batches;
 mod odd_batches;
 mod older_versions;
 mod quotas;

@@ -21,16 +21,23 @@ impl Outlet {
     }
 
     /// Lets go of results that could be recalled, if they are published or must wait for long.
-    pub fn free(&mut self, checkpointed: Epoch, must_spill: bool) {
+    /// The unpublished ones are added to `dropped`.
+    pub fn free(&mut self, checkpointed: Epoch, must_spill: bool, dropped: &mut Vec<Results>) {
         let published = self.published();
         let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
         self.spilling &= self.end.is_none() || published < oldest;
         self.spilling |= must_spill;
         let limit = if self.spilling { u64::MAX } else { published };
+        self.free_up_to((checkpointed, limit), dropped);
+        self.free_recalled();
+    }
+
+    fn free_up_to(&mut self, (checkpointed, limit): (Epoch, u64), dropped: &mut Vec<Results>) {
         let is_safe =
             |kept: &mut Kept| kept.results.epoch <= checkpointed && kept.results.end() <= limit;
-        while self.kept.pop_front_if(is_safe).is_some() {}
-        self.free_recalled();
+        while let Some(Kept { results, .. }) = self.kept.pop_front_if(is_safe) {
+            dropped.extend((results.end() > self.published()).then_some(results));
+        }
     }
 
     /// Lets go of recalled results once all of them are published.
@@ -58,8 +65,8 @@ impl Outlet {
 
     /// Lets go of all results that could be recalled now. Unlike after a stall, later ones stay in
     /// memory, and so hold events back again.
-    pub fn shed(&mut self, checkpointed: Epoch) {
-        while self.kept.pop_front_if(|kept| kept.results.epoch <= checkpointed).is_some() {}
+    pub fn shed(&mut self, checkpointed: Epoch, dropped: &mut Vec<Results>) {
+        self.free_up_to((checkpointed, u64::MAX), dropped);
     }
 
     /// Takes note of results that it was never given, and that the checkpoints hold.
@@ -81,9 +88,10 @@ impl Outlet {
         !self.recalled.is_empty() && self.end.is_some_and(|end| end.stuck.is_some())
     }
 
-    /// Lets go of recalled results that have had their turn, as other partitions wait for the room.
+    /// Lets go of recalled results that Kafka has long taken none of, as other partitions wait for the room.
     pub fn give_way(&mut self, now: Duration, settings: &Settings) {
-        if !self.recalling && now >= self.recalled_at + settings.spill_after {
+        let moved_at = self.stalled.map_or(now, |(_, since)| since).max(self.recalled_at);
+        if !self.recalling && now >= moved_at + settings.spill_after {
             self.recalled = Vec::new();
         }
     }

@@ -243,6 +243,7 @@ impl Outlet {
     /// A leader also waits for a replica that is about to rejoin. If that one stops fetching, the
     /// leader looks at its high watermark again only when it is sent a batch. So the ledger's batch
     /// above it is sent again, which the broker knows by its sequence and does not append.
+    /// If that sequence shows that only other writers' batches are stuck, the next results follow them.
     fn repeat_if_stuck(
         &mut self,
         mark: Mark,
@@ -267,7 +268,9 @@ impl Outlet {
             return;
         };
         let count = next.number.wrapping_sub(mark.next.number) & i32::MAX;
-        if count > 0 && mark.count + count as u64 <= self.made {
+        if count == 0 {
+            self.learn(Sighting { mark, since: asked_at, stuck: None }, now);
+        } else if mark.count + count as u64 <= self.made {
             let stuck = Some((count as usize, until));
             self.learn(Sighting { mark, since: asked_at, stuck }, now);
         }

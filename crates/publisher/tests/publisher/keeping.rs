@@ -206,10 +206,3 @@ fn the_results_of_posted_events_hold_no_event_back_even_for_a_moment() {
     story.handle(Input::Checkpointed(Epoch(1)));
     assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
 }
-
-/// An expected failure: see the README's known issues.
-#[test]
-#[should_panic(expected = "it waits for the store")]
-fn a_partition_that_is_far_behind_goes_on_without_the_store() {
-    assert_eq!(after_a_stall(SECOND, 4_000), "write 2: 0..500", "it waits for the store");
-}

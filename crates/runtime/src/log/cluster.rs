@@ -16,7 +16,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
 use ledgerline_engine::LogCommand;
-use ledgerline_kafka_connector::KafkaLog;
+use ledgerline_kafka_connector::{KafkaLog, LocalCopies};
 use ledgerline_protocol::{
     Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Results, ShardId,
     SourceState,
@@ -79,6 +79,7 @@ struct ClusterOrder {
 struct Kafka {
     started: OnceLock<KafkaLog>,
     early: Mutex<Early>,
+    copies: LocalCopies,
     reach: KafkaReach,
 }
 
@@ -87,9 +88,12 @@ pub(crate) async fn start(setup: Setup) -> Result<Log> {
     let (setup, mut tasks) = (Arc::new(setup), Tasks::new());
     let order = OrderLog::start(&setup, &mut tasks).await?;
     let kafka = setup.config.kafka.clone().map(|config| {
+        let backlog_bytes = setup.budget.publisher().backlog_bytes;
+        let copies = LocalCopies::new(setup.own.dir.clone(), backlog_bytes);
         let kafka = Arc::new(Kafka {
+            copies: copies.clone(),
             started: OnceLock::new(),
-            early: Mutex::new(Early::new(setup.budget.publisher().backlog_bytes)),
+            early: Mutex::new(Early::new(backlog_bytes)),
             reach: KafkaReach::default(),
         });
         let (compared, bulletins) = (Arc::downgrade(&kafka), setup.bulletins.clone());
@@ -106,7 +110,7 @@ pub(crate) async fn start(setup: Setup) -> Result<Log> {
         let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
         tasks.spawn(async move {
             let log = KafkaLog::start(
-                (&config, setup.budget),
+                (&config, setup.budget, Some(copies)),
                 &setup.application,
                 &setup.identity,
                 shard,
@@ -146,7 +150,7 @@ impl Kafka {
         let mut early = self.early.lock();
         match self.started.get() {
             Some(log) => log.handle(command),
-            None => early.push(command),
+            None => self.copies.keep(early.push(command)),
         }
     }
 }
@@ -267,7 +271,7 @@ impl Sink for Kafka {
         let mut early = self.early.lock();
         match self.started.get() {
             Some(log) => log.completed(checkpoint),
-            None => early.note_completed(checkpoint),
+            None => self.copies.keep(early.note_completed(checkpoint)),
         }
     }
 

@@ -22,7 +22,8 @@ impl Early {
         Early { room_bytes, ..Early::default() }
     }
 
-    pub fn push(&mut self, command: LogCommand) {
+    /// Queues a command, and returns any results that were dropped for it.
+    pub fn push(&mut self, command: LogCommand) -> Vec<Results> {
         match &command {
             // While a sibling can reach Kafka, the replica keeps issuing these commands. Keep only
             // the newest for each partition.
@@ -34,20 +35,19 @@ impl Early {
                     _ => true,
                 });
             }
-            LogCommand::PublishedElsewhere(_) => return,
+            LogCommand::PublishedElsewhere(_) => return Vec::new(),
             _ => {}
         }
         // A replica that lags makes results that a checkpoint holds already.
         let is_saved = self.saved_bytes(&command) > 0;
         self.commands.push(command);
-        if is_saved {
-            self.make_room();
-        }
+        if is_saved { self.make_room() } else { Vec::new() }
     }
 
-    pub fn note_completed(&mut self, checkpoint: Epoch) {
+    /// Returns any results that were dropped.
+    pub fn note_completed(&mut self, checkpoint: Epoch) -> Vec<Results> {
         self.completed = self.completed.max(Some(checkpoint));
-        self.make_room();
+        self.make_room()
     }
 
     /// The size of a command's results that the publisher could recall.
@@ -57,17 +57,19 @@ impl Early {
         saved.map(|piece| (piece.bytes() + size_of::<Results>()) as u64).sum()
     }
 
-    fn make_room(&mut self) {
+    fn make_room(&mut self) -> Vec<Results> {
         let saved_bytes: u64 = self.commands.iter().map(|command| self.saved_bytes(command)).sum();
         if saved_bytes <= self.room_bytes {
-            return;
+            return Vec::new();
         }
+        let mut dropped = Vec::new();
         self.commands.retain_mut(|command| {
             let LogCommand::Publish { results, .. } = command else { return true };
-            let saved = results.extract_if(.., |piece| Some(piece.epoch) <= self.completed);
-            self.skipped.extend(saved.map(|piece| (piece.partition, piece.end())));
+            dropped.extend(results.extract_if(.., |piece| Some(piece.epoch) <= self.completed));
             !results.is_empty()
         });
+        self.skipped.extend(dropped.iter().map(|piece| (piece.partition, piece.end())));
+        dropped
     }
 }
 
@@ -93,7 +95,7 @@ mod tests {
         };
         let skipped_to = |count| BTreeMap::from(partitions.map(|partition| (partition, count)));
         let mut early = Early::new(10_000);
-        (1..=6).for_each(|epoch| early.push(publish(epoch)));
+        (1..=6).for_each(|epoch| drop(early.push(publish(epoch))));
         early.note_completed(Epoch(2));
         assert_eq!((early.commands.len(), early.skipped.len()), (6, 0));
         early.note_completed(Epoch(5));
@@ -101,7 +103,7 @@ mod tests {
 
         // The sibling's checkpoint is ahead of this replica.
         early.note_completed(Epoch(100));
-        (7..=9).for_each(|epoch| early.push(publish(epoch)));
+        (7..=9).for_each(|epoch| drop(early.push(publish(epoch))));
         assert_eq!((early.commands.len(), &early.skipped), (0, &skipped_to(9)));
     }
 }

@@ -88,6 +88,7 @@ impl World<'_> {
                 self.later(id, delay, move |world| world.call(id, broker, request));
             }
             Output::Recall { partition, first } => self.recall(id, partition, first),
+            Output::Dropped(_) => {}
             Output::Published(published) => {
                 published.iter().try_for_each(|it| self.check_and_save_mark(id, it))?;
                 self.queue(id, engine::Input::Published(published), Duration::ZERO);

@@ -55,6 +55,11 @@ impl Reason {
         REASONS[self as usize].1
     }
 
+    /// Undoes a cast to a number.
+    pub(super) fn numbered(number: usize) -> Reason {
+        REASONS[number].0
+    }
+
     /// The reason with this spelling.
     pub fn parse(text: &[u8]) -> Option<Reason> {
         REASONS.iter().find(|(_, name)| name.as_bytes() == text).map(|(reason, _)| *reason)

@@ -1,16 +1,16 @@
 //! The `entries` table, which gains a row with nearly every event and so decides the model's size.
 //!
-//! Rows are appended to pages that never move, under a hash index of row numbers: about 80 bytes an
+//! [`Rows`] holds them, under a hash index of row numbers that takes 10 to 20 bytes of memory an
 //! event. The index is cut into pieces, so that growing never needs a second copy of all of it.
 //! An aged entry is computed when it is asked for, and gets a row only once it changes.
 
 use hashbrown::HashTable;
 
+use super::rows::Rows;
 use super::{Entry, EventId};
 use crate::load::{Accounts, AgedEntry};
 
 const INDEX_PIECES: usize = 256;
-const PAGE_ROWS: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -19,34 +19,31 @@ struct Slot {
     tag: u32,
 }
 
-#[derive(Clone)]
 pub(super) struct Entries {
     index: Vec<HashTable<Slot>>,
-    pages: Vec<Vec<(EventId, Entry)>>,
-    count: usize,
+    rows: Rows,
     /// What the aged entries follow from.
     pub aged: Option<Accounts>,
 }
 
 impl Default for Entries {
     fn default() -> Self {
-        Entries {
-            index: vec![HashTable::new(); INDEX_PIECES],
-            pages: Vec::new(),
-            count: 0,
-            aged: None,
-        }
+        Entries { index: vec![HashTable::new(); INDEX_PIECES], rows: Rows::default(), aged: None }
     }
 }
 
 impl Entries {
     pub fn get(&self, id: &EventId) -> Option<Entry> {
-        self.row_of(id).map(|row| self.row(row).1).or_else(|| self.aged_entry(id))
+        self.row_of(id).map(|row| self.rows.get(row).1).or_else(|| self.aged_entry(id))
     }
 
-    pub fn get_mut(&mut self, id: &EventId) -> Option<&mut Entry> {
+    /// Changes a row, and returns `None` if the id has none.
+    pub fn update(&mut self, id: &EventId, change: impl FnOnce(&mut Entry)) -> Option<()> {
         let row = self.row_of(id).or_else(|| Some(self.append(*id, self.aged_entry(id)?)))?;
-        Some(&mut self.pages[row / PAGE_ROWS][row % PAGE_ROWS].1)
+        let (_, mut entry) = self.rows.get(row);
+        change(&mut entry);
+        self.rows.set(row, (*id, entry));
+        Some(())
     }
 
     /// Adds a row, and returns false if the id already has one.
@@ -59,7 +56,7 @@ impl Entries {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = EventId> {
-        let held = self.pages.iter().flatten().map(|(id, _)| *id);
+        let held = self.rows.iter().map(|(id, _)| id);
         let aged = (0..self.aged.map_or(0, Accounts::aged_entries)).map(EventId::aged);
         held.filter(|id| self.aged_entry(id).is_none()).chain(aged)
     }
@@ -73,24 +70,16 @@ impl Entries {
     }
 
     fn append(&mut self, id: EventId, entry: Entry) -> usize {
-        if self.count.is_multiple_of(PAGE_ROWS) {
-            self.pages.push(Vec::with_capacity(PAGE_ROWS));
-        }
-        self.pages[self.count / PAGE_ROWS].push((id, entry));
-        let row = u32::try_from(self.count).expect("memory runs out before row numbers do");
+        let number = self.rows.push((id, entry));
+        let row = u32::try_from(number).expect("the model takes up to 4 billion events");
         let (piece, tag) = piece_and_tag(&id);
         self.index[piece].insert_unique(hash(tag), Slot { row, tag }, |slot| hash(slot.tag));
-        self.count += 1;
-        self.count - 1
-    }
-
-    fn row(&self, row: usize) -> &(EventId, Entry) {
-        &self.pages[row / PAGE_ROWS][row % PAGE_ROWS]
+        number
     }
 
     fn row_of(&self, id: &EventId) -> Option<usize> {
         let (piece, tag) = piece_and_tag(id);
-        let is_it = |slot: &Slot| slot.tag == tag && self.row(slot.row as usize).0 == *id;
+        let is_it = |slot: &Slot| slot.tag == tag && self.rows.get(slot.row as usize).0 == *id;
         self.index[piece].find(hash(tag), is_it).map(|slot| slot.row as usize)
     }
 }

@@ -19,6 +19,7 @@ mod event;
 mod files;
 mod json;
 mod lines;
+mod rows;
 
 use std::hint::black_box;
 
@@ -82,7 +83,7 @@ pub struct Entry {
 }
 
 /// Tallyway's five tables. The default is empty, and [`Model::load`] reads them from a folder.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Model {
     wallets: HashMap<u64, Account>,
     merchants: HashMap<u64, Account>,
@@ -209,7 +210,7 @@ impl Model {
             self.fx_positions.get_mut(&credit.currency)?.position -= credit.amount;
         }
         let payer = if let Some(payment) = &event.payment {
-            self.entries.get_mut(payment)?.refunded += debit.amount;
+            self.entries.update(payment, |entry| entry.refunded += debit.amount)?;
             self.merchants.get_mut(&event.payer)?
         } else {
             if let Some(limit) = self.limits.get_mut(&event.payer) {

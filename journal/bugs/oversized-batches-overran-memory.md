@@ -25,6 +25,18 @@ records, both where they are made and where they arrive. Small pieces are spille
 on their own threads, one for each 512 MiB. An epoch that is too large to be planned no longer has its groups found.
 [The decision](../one-memory-budget.md) has the other options.
 
+Listing every queue showed one more escape. Backpressure stops only new batches, so a replay after a long outage of the
+checkpoint store kept the results of every checkpoint that it had passed and not yet uploaded. It now waits for the uploads.
+
+These runs checked the rule at 512 MiB. Each figure is the highest anonymous memory of any node.
+
+| input | peak |
+| --- | --- |
+| the first case, logged by the release before and replayed by this one | 234 MiB |
+| 180,000 valid transfers in each of 24 lanes of one shard, twice | 284 MiB |
+| 4.8 million dead letters, on two shards | 252 MiB |
+| batches of 100,000 changes, to a feed with schemas and 64 partitions | 269 MiB |
+
 **Cost.** A batch within its share pays a few comparisons. On a node of 512 MiB with eight lanes the share is 512 KiB, so
 producers' batches of over about 3,000 events may now go through the local disk. The metric of the largest group counts
 an unplanned epoch as one group. No result and no stored format changes.

@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub complete: Epoch,
     /// The newest checkpoint whose part waits on this node's disk, or once did.
     pub set_aside: Epoch,
+    /// As [`Saving::is_overrun`](crate::saving::Saving::is_overrun). No further epoch then runs.
+    pub awaits_uploads: bool,
     /// The last epoch of this replica's configuration, once that is known.
     pub last: Option<Epoch>,
     /// Whether the next configuration is known to have begun.

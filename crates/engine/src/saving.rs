@@ -188,6 +188,15 @@ impl Saving {
         rows + timers + shard.exchange.kept_bytes() + self.results_bytes + handed_over
     }
 
+    /// Whether the results of several parts fill their memory. Backpressure allows only one such part,
+    /// but it does not slow a replay. Every shard has passed those parts, so they can be completed or
+    /// set aside without any further epoch.
+    pub fn is_overrun(&self, context: &Context) -> bool {
+        let waiting = self.incomplete.iter().take_while(|(epoch, _)| *epoch <= self.handed_over);
+        waiting.clone().count() > 1
+            && waiting.map(|(_, bytes)| bytes).sum::<u64>() > context.settings().unsaved_bytes
+    }
+
     /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and
     /// nobody says so: a replica that needs such things simply gets stuck.
     pub fn state_sync_at(&self, Shard { context, exchange, .. }: &Shard) -> Duration {

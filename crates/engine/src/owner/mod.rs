@@ -247,6 +247,7 @@ impl Owner {
             || shard.context.is_beyond_configuration(epoch)
             || shard.context.builds.cut.is_some_and(|cut| epoch > cut)
             || shard.rows.must_await_store(&shard.context)
+            || shard.context.awaits_uploads
             // An epoch without a plan may yet write any row, so no later one can fetch ahead.
             || self.reserved.back().is_some_and(|last| {
                 !last.is_planned && (last.slice > 0 || !planted!("fetching-passes-an-unplanned-epoch"))

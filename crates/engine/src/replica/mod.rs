@@ -96,6 +96,7 @@ impl Replica {
             done_events: 0,
             complete: done,
             set_aside: Epoch(0),
+            awaits_uploads: false,
             window_widened_to: Epoch(0),
             last: None,
             configuration_is_over: false,
@@ -246,6 +247,7 @@ impl Replica {
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
+        self.shard.context.awaits_uploads = self.saving.is_overrun(&self.shard.context);
         if self.groups.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }

@@ -115,3 +115,21 @@ fn large_parts_of_another_shards_batch_are_spilled_once_as_they_arrive() {
         assert_eq!(files.bytes(), 8 << 20, "{step:?}");
     }
 }
+
+/// After an outage of the checkpoint store, the order log holds any number of checkpoints' events.
+#[test]
+fn a_replay_waits_once_the_results_of_its_unsaved_checkpoints_fill_their_memory() {
+    let mut bench = Bench::new(1, &[], |setup| setup.settings.unsaved_bytes = 1 << 20);
+    for _ in 0..20 {
+        bench.order(0, Boundary::Checkpoint, &vec![json!("malformed"); 2000]);
+    }
+    let reached = bench.done.len();
+    assert!((2..8).contains(&reached), "the results of {reached} checkpoints are in memory");
+    bench.give(Input::CheckpointSetAside(Epoch(reached as u64)));
+    assert!(bench.done.len() > reached);
+    for epoch in (1..=20).map(Epoch) {
+        bench.give(Input::CheckpointComplete(epoch));
+        bench.give(Input::CheckpointStored(epoch));
+    }
+    assert_eq!(bench.done.len(), 20);
+}

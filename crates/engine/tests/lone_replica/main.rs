@@ -3,6 +3,7 @@
 
 mod bursts;
 mod planning;
+mod producers;
 mod put_off;
 mod records;
 mod scouts;
@@ -10,6 +11,7 @@ mod slow_epochs;
 mod spills;
 mod state_syncs;
 mod successors;
+mod timers;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -194,6 +196,9 @@ impl Bench {
             self.replica.handle(input, self.now);
             while let Some(output) = self.replica.poll(self.now) {
                 match output {
+                    Output::FindTimers(search) => {
+                        inputs.extend(search.run(|_, _| Ok::<_, ()>(())).map(Input::TimersFound))
+                    }
                     Output::Job(job) => match job.run_guarded(&self.guard) {
                         Some(it) if self.delays_plans && it.stage() == "plan" => {
                             self.plans.push(it)

@@ -153,11 +153,14 @@ impl Backups {
             let Seen { report: Report { url, epoch, problem, .. }, object, .. } = seen;
             let lag_ms = seen.lag_ms();
             status.backups.push(BackupStatus { url: url.clone(), epoch: epoch.0, lag_ms });
+            let said =
+                problem.as_ref().map(|problem| format!(" Its follower last said: {problem}."));
             let message = match problem {
                 _ if lag_ms >= ALERT_FROM_LAG_MS => format!(
-                    "the backup {url} may lack the last {} s. Start `backup follow`, or see its log. \
+                    "the backup {url} may lack the last {} s.{} Start `backup follow`, or see its log. \
                      If that backup is no longer wanted, delete {object}",
-                    lag_ms / 1000
+                    lag_ms / 1000,
+                    said.unwrap_or_default()
                 ),
                 Some(problem) => format!("the backup {url} lacks a recent checkpoint: {problem}"),
                 None => continue,
@@ -168,5 +171,27 @@ impl Backups {
                 message,
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{NodeId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_followers_objection_is_shown_however_far_its_backup_lags() {
+        let report = serde_json::json!({
+            "url": "far", "epoch": 1, "offsets": [], "current_to_ms": 0, "written_ms": 60_000,
+            "problem": "the histories differ", "archive_seconds": 0, "archive_bytes": 0,
+        });
+        let (report, backups) = (serde_json::from_value(report).unwrap(), Backups::default());
+        let seen = Seen { report, object: String::new(), live_until: None, since: Instant::now() };
+        *backups.seen.lock() = Some(vec![seen]);
+        let node = NodeId { shard: ShardId(0), replica: 0 };
+        let mut status = Status::new("node", node, &tallyway::application().into());
+        backups.describe(&mut status);
+        assert!(status.alerts[0].message.contains("the histories differ"));
     }
 }

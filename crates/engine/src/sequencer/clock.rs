@@ -53,7 +53,7 @@ impl Clock {
             finished,
             working: finished,
             worked: Duration::ZERO,
-            takes_events: false,
+            takes_events: true,
             unfinished,
         }
     }
@@ -120,6 +120,7 @@ mod tests {
             };
             seconds.map(epoch_at).max().unwrap()
         };
-        assert_eq!([run(1..=10, true), run(11..=500, false), run(501..=511, true)], [10, 70, 80]);
+        let times = [run(1..=100, true), run(101..=500, false), run(501..=511, true)];
+        assert_eq!(times, [100, 160, 170]);
     }
 }

@@ -93,7 +93,10 @@ def fields_of(message):
             members[field.name] = [shown(field, item) for item in held]
         elif not field.has_presence or message.HasField(field.name):
             members[field.name] = shown(field, held)
-    return members["value"] if kind.file.name.endswith(("wrappers.proto", "decimal.proto")) else members
+    if kind.file.name.endswith("decimal.proto"):
+        # Its specification says that the empty text is zero.
+        return members["value"] or "0"
+    return members["value"] if kind.file.name.endswith("wrappers.proto") else members
 
 
 with tempfile.TemporaryDirectory() as folder, Path(__file__).with_name("generated.jsonl").open("w") as out:

@@ -11,10 +11,10 @@ if [ "$(id -u)" != 0 ] || ! unshare --net --mount --pid --fork --mount-proc true
   echo "skipped: the expected failures, which need root, namespaces and loop devices"
   exit
 fi
-if ! { command -v kcat && command -v nft && command -v ip && command -v javac && command -v chromium; } >/dev/null; then
+if ! { command -v kcat && command -v nft && command -v ip && command -v javac; } >/dev/null; then
   apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600)
   "${apt[@]}" update || true
-  "${apt[@]}" install -y --no-install-recommends kcat nftables iproute2 default-jdk-headless chromium >&2
+  "${apt[@]}" install -y --no-install-recommends kcat nftables iproute2 default-jdk-headless >&2
 fi
 # The scripts have no network, so the servers' jars are fetched first.
 "$ledgerline" local fetch >/dev/null

@@ -10,4 +10,4 @@
 
 **What it costs.** Nothing on an event's path.
 
-**The test.** None yet. Only the script shows the fix.
+**The test.** `a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict`.

@@ -10,6 +10,15 @@
 
 **What it costs.** Operators need a flag in those cases, even for a group that nobody uses any more.
 
-**What is left.** The records are not carried over. `serve --from-backup` only warns, and so does the end of a ledger that has a backup, since a planned move keeps its topics. Readers that commit no offsets are not noticed.
+**What the first fix missed,** as a test of it found:
 
-**Tests.** `a_ledger_does_not_end_while_a_group_has_unread_results`. The other two have only their scripts.
+- `serve` only warned, and so did a restore of an ended ledger whose backup was not fenced. Both refuse now, and `serve` and `local up` take the flag.
+- The end of a ledger only warned if there was any backup, and checked groups only before its last events. The export now records a group that is behind at the very end, and a ledger that starts from it is refused.
+- A group did not count as behind in a partition for which it had committed nothing. It did count as behind a change feed's markers, which every checkpoint adds to, and behind records that had expired.
+- A ledger that had ended was taken to have published everything. The follower's note of that decides now.
+
+A move to Kafka needs no flag if the only records are results of posted events, no group is behind, and there are no timers. Their posters have had those.
+
+**What is left.** The records are not carried over. A ledger that starts over does not notice readers that commit no offsets. A copy of a ledger that runs on only warns, as the original keeps its records.
+
+**Tests.** `a_ledger_does_not_end_while_a_group_has_unread_results`, and those of `tools/cli/tests/backup/moves.rs`.

@@ -10,4 +10,4 @@
 
 **What it costs.** The follower begins that checkpoint's copy again after such an outage.
 
-**The test.** None yet. Only the script shows the fix.
+**The test.** `a_follower_that_cannot_write_to_its_backup_keeps_no_checkpoint_from_being_collected`.

@@ -52,14 +52,9 @@ fn lacks_from(report: &Report, lane: LaneId) -> i64 {
     report.offsets.get(usize::from(lane.0)).copied().unwrap_or(0)
 }
 
-fn are_awaited(reports: &[Report], now_ms: u64) -> impl Iterator<Item = &Report> + Clone {
-    let lag_seconds = move |report: &Report| now_ms.saturating_sub(report.current_to_ms) / 1000;
-    reports.iter().filter(move |report| lag_seconds(report) < report.archive_seconds)
-}
-
-/// Whether trimming a lane before `offset` would take records from a backup that is still awaited.
-pub fn is_due((reports, now_ms): (&[Report], u64), lane: LaneId, offset: i64) -> bool {
-    are_awaited(reports, now_ms).any(|report| lacks_from(report, lane) < offset)
+/// Whether trimming a lane before `offset` would take records from this backup.
+pub fn is_due(report: &Report, lane: LaneId, offset: i64) -> bool {
+    lacks_from(report, lane) < offset
 }
 
 /// Deletes the pieces of a lane that no backup lacks, and says whether any is left.
@@ -73,13 +68,10 @@ pub async fn shed(files: &Files, reports: &[Report], lane: LaneId) -> Result<boo
 
 /// Releases the checkpoints at which the build changed, unless a backup that is awaited lacks them and
 /// has room for them. It says whether any is left.
-pub async fn shed_handovers(
-    store: &CheckpointStore,
-    (reports, now_ms): (&[Report], u64),
-) -> Result<bool> {
+pub async fn shed_handovers(store: &CheckpointStore, awaited: &[Report]) -> Result<bool> {
     let mut is_any_left = false;
     for epoch in store.handovers().await? {
-        let lacking = are_awaited(reports, now_ms).filter(|report| report.checkpoint < Some(epoch));
+        let lacking = awaited.iter().filter(|report| report.checkpoint < Some(epoch));
         let room_bytes = lacking.map(|report| report.archive_bytes).max();
         match room_bytes {
             Some(room_bytes) if store.bytes_since(epoch).await? <= room_bytes => is_any_left = true,
@@ -92,11 +84,11 @@ pub async fn shed_handovers(
 /// Archives the records before `end` that a backup lacks, within one of `lanes` shares of the room.
 pub async fn add(
     (log, files): (&dyn LogSource, &Files),
-    (reports, now_ms): (&[Report], u64),
+    awaited: &[Report],
     (lane, lanes): (LaneId, u16),
     end: i64,
 ) -> Result<()> {
-    let (awaited, held) = (are_awaited(reports, now_ms), pieces(files, lane).await?);
+    let (awaited, held) = (awaited.iter(), pieces(files, lane).await?);
     let most_bytes = awaited.clone().map(|report| report.archive_bytes).max().unwrap_or(0);
     let held_bytes: u64 = held.iter().map(|piece| piece.bytes).sum();
     let mut room_bytes = (most_bytes / u64::from(lanes)).saturating_sub(held_bytes);

@@ -8,15 +8,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use ledgerline_checkpoints::Files;
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_checkpoints::{CheckpointStore, Files, patiently};
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
 use crate::points::PointName;
+use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
-use crate::{Backup, ROOT, Root, millis, now_ms, of_backup};
+use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
 
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
@@ -33,6 +34,47 @@ const STORE_CLOCK_SLACK_MS: u64 = 2_000;
 #[derive(Debug, thiserror::Error)]
 #[error("{0} no longer shows this backup; check its mount, or the route to its bucket")]
 pub(crate) struct Absent(String);
+
+/// A ledger must stop, because one of its backups is fenced.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "its backup {url} is fenced, so another ledger has taken its place. It must not run beside that \
+     one. `backup lost-events` lists the events that only this one has. If no ledger has taken over or \
+     ever will, stop that backup's follower, and delete {report}"
+)]
+pub struct Replaced {
+    url: String,
+    report: String,
+}
+
+impl Replaced {
+    /// That of the ledger in `store`, whose backup at `url` is fenced.
+    pub fn new(store: &CheckpointStore, url: &str) -> Replaced {
+        Replaced { url: url.into(), report: store.files().locate(&report_path(url)) }
+    }
+
+    /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that
+    /// has ended is left alone.
+    pub async fn halt(&self, store: &CheckpointStore) -> Result<()> {
+        if patiently(|| store.current_identity()).await?.configuration.has_ended {
+            tracing::info!("the ledger has ended, and its backup {} is fenced", self.url);
+            return Ok(());
+        }
+        let reason = self.to_string();
+        patiently(|| store.halt(&reason)).await?;
+        bail!("the ledger is halted: {reason}")
+    }
+}
+
+/// Whether these files are a backup of this ledger that somebody has begun to fence. It usually takes
+/// one request. Unlike that of [`Backup::is_fence_begun`], its `false` proves nothing.
+pub async fn shows_fence(files: &Files, ledger: u64) -> Result<bool> {
+    match files.get(BEGUN).await {
+        Err(error) if error.is_missing() => Ok(false),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok(files.read::<Root>(ROOT).await?.ledger == ledger),
+    }
+}
 
 /// A document whose existence is its whole meaning.
 #[derive(Serialize, Deserialize)]
@@ -111,11 +153,67 @@ impl Backup {
         );
         tokio::time::sleep(lease.max(CLEARANCE).mul_f64(CLOCK_MARGIN)).await;
 
-        let point = self.points().await?.pop().context("the backup has no moment")?;
-        let (mut reach, damage) = self.end_of(point.stretch).await?;
+        let (end, damage) = self.readable_end().await?;
         if let Some(damage) = damage {
             tracing::warn!("the backup's last epochs cannot be read, and are left out: {damage}");
         }
+        let stored = self.files.create(FENCE, Files::encode(&end)).await?;
+        self.fence = Some(Arc::new(self.files.decode(FENCE, &stored).map_err(of_backup)?));
+        Ok(())
+    }
+
+    /// The backup as a fence would leave it now, and any damage that would cost it its last epochs.
+    /// This writes nothing.
+    pub async fn as_if_fenced(&self) -> Result<(Backup, Option<anyhow::Error>)> {
+        if self.fence.is_some() {
+            return Ok((self.clone(), None));
+        }
+        let (end, damage) = self.readable_end().await?;
+        Ok((Backup { fence: Some(Arc::new(end)), ..self.clone() }, damage))
+    }
+
+    /// Only a restore of a fence's own epoch takes over, so that must lie before any damaged chunk.
+    async fn readable_end(&self) -> Result<(Fence, Option<anyhow::Error>)> {
+        let (mut points, mut lost_point) = (self.points().await?, None);
+        loop {
+            let point = points.pop().with_context(|| self.has_no_moment())?;
+            let (mut reach, mut damage) = self.vouched_end_of(point).await?;
+            let at_point = async || {
+                anyhow::Ok(Cursor::at(&self.point(point).await?.contents.manifest, point.time_ms))
+            };
+            let last = reach.cursor.epoch();
+            if last < point.epoch {
+                match at_point().await {
+                    Err(error) if error.is::<Damage>() && !points.is_empty() => {
+                        lost_point = Some(error);
+                        continue;
+                    }
+                    after => return Ok((Fence { point, reach, after: after? }, lost_point)),
+                }
+            }
+            let (log, mut next, mut whole) = (self.log(point.stretch), point.epoch.next(), None);
+            while next <= last {
+                match log.chunk_with(next, last).await {
+                    Err(error) if error.is::<Damage>() => {
+                        let cursor =
+                            if let Some(whole) = whole { whole } else { at_point().await? };
+                        reach = Reach { point: Some(point), ..Reach::at(cursor) };
+                        damage = Some(error);
+                        break;
+                    }
+                    chunk => next = whole.insert(chunk?.head.after.clone()).epoch().next(),
+                }
+            }
+            return Ok((
+                Fence { point, after: reach.cursor.clone(), reach },
+                damage.or(lost_point),
+            ));
+        }
+    }
+
+    /// How far the stretch of this point goes.
+    async fn vouched_end_of(&self, point: PointName) -> Result<(Reach, Option<anyhow::Error>)> {
+        let (mut reach, damage) = self.end_of(point.stretch).await?;
         reach.point = Some(point);
         // A time beyond that at which it was stored came from a wrong clock.
         let (noted, path) = (self.files.list(REACHES).await?, reach_path(point.stretch));
@@ -123,14 +221,7 @@ impl Backup {
         if reach.current_to_ms > noted_ms.unwrap_or(0) + STORE_CLOCK_SLACK_MS {
             reach.current_to_ms = reach.cursor.time_ms;
         }
-        let after = match reach.cursor.epoch() < point.epoch {
-            true => Cursor::at(&self.point(point).await?.contents.manifest, point.time_ms),
-            false => reach.cursor.clone(),
-        };
-        let stored =
-            self.files.create(FENCE, Files::encode(&Fence { point, reach, after })).await?;
-        self.fence = Some(Arc::new(self.files.decode(FENCE, &stored).map_err(of_backup)?));
-        Ok(())
+        Ok((reach, damage))
     }
 
     /// The lease without which its ledger answers nothing, if it has one.

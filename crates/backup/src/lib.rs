@@ -11,13 +11,13 @@
 //! points/       the checkpoints that a restore can start from
 //! indexes/      their parts' and layers' documents
 //! data/ topics/ their files, under the names that they have in the ledger's store
-//! documents/    the identity, configurations and verdicts, in bundles that chunks and points name
+//! documents/    the identity, configurations and verdicts, in bundles that are each stored twice
 //! lease*.json   the lease that binds the ledger's nodes, if any, and that it has ended
 //! fence*.json   that it is fenced, and where it ends
 //! heir.json     which ledger has taken over
 //! ```
 //!
-//! Whatever is named is written before what names it. Only `reach/` is ever overwritten, and it only
+//! Whatever is named is written before what names it. Only `reach/` ever changes, and it only
 //! saves a search. So a [`Follower`] may be killed at any point, and two may run at once.
 
 #[macro_use]
@@ -53,13 +53,13 @@ use ledgerline_protocol::LaneId;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{LoggedBatch, LoggedEpoch};
-pub use self::fence::Fence;
+pub use self::fence::{Fence, Replaced, shows_fence};
 pub use self::follow::{Follower, Settings, Totals};
 pub use self::log::LogReader;
 pub use self::lost::LostEvent;
 pub use self::moments::{Moment, Route, Span};
 pub use self::points::Point;
-pub use self::report::Report;
+pub use self::report::{Access, Report};
 pub use self::verify::Findings;
 
 const ROOT: &str = "backup.json";
@@ -91,6 +91,9 @@ struct Root {
     application: String,
     #[serde(default)]
     token: Option<u64>,
+    /// Whether every bundle of documents is stored twice. Earlier releases stored each once.
+    #[serde(default)]
+    has_spares: bool,
 }
 
 /// One ledger's backup. Cloning is cheap.
@@ -135,7 +138,8 @@ impl Backup {
                 store.check_servers().await?;
                 let Identity { ledger, application, .. } = identity.clone();
                 let token = Some(rand::random());
-                let own = Files::encode(&Root { format: FORMAT, ledger, application, token });
+                let own = Root { format: FORMAT, ledger, application, token, has_spares: true };
+                let own = Files::encode(&own);
                 files.decode(ROOT, &files.create(ROOT, own).await?)?
             }
         };

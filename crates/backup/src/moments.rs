@@ -10,7 +10,7 @@ use ledgerline_checkpoints::{DataFile, Manifest};
 use ledgerline_protocol::Epoch;
 
 use crate::points::PointName;
-use crate::{Backup, LogReader, Point, of_backup, shown};
+use crate::{Backup, Damage, LogReader, Point, of_backup, shown};
 
 /// Following the links of topics shows a lost segment, where a listing does not. With more segments
 /// than this it can take minutes, so only a restore that copies them does it, meanwhile.
@@ -141,13 +141,17 @@ impl Backup {
         Ok(spans)
     }
 
+    pub(crate) fn has_no_moment(&self) -> String {
+        let url = self.url();
+        format!(
+            "the backup {url} has no moment yet; let `backup follow` finish its first checkpoint"
+        )
+    }
+
     /// Finds a moment, or says which the backup has. Of two histories, the later one counts.
     pub async fn route_to(&self, moment: Moment) -> Result<Route> {
         let (mut spans, url) = (self.spans().await?, self.url());
-        ensure!(
-            !spans.is_empty(),
-            "the backup {url} has no moment yet; let `backup follow` finish its first checkpoint"
-        );
+        ensure!(!spans.is_empty(), self.has_no_moment());
         let Some(index) = spans.iter().rposition(|span| span.has(moment)) else {
             bail!("the backup {url} lacks {moment}.\n{}", Span::describe(&spans));
         };
@@ -169,8 +173,20 @@ impl Backup {
         points.retain(|point| point.epoch <= epoch);
         let nearest = *points.last().expect("a span begins at a point");
         if nearest.epoch == epoch {
-            let configuration = self.point(nearest).await?.contents.manifest.configuration;
-            return Ok(Route { epoch, time_ms: nearest.time_ms, configuration, log, points });
+            match self.point(nearest).await {
+                // The restore meets that damage too, and replays from an earlier point.
+                Err(error) if error.is::<Damage>() && points.len() > 1 => {}
+                point => {
+                    let configuration = point?.contents.manifest.configuration;
+                    return Ok(Route {
+                        epoch,
+                        time_ms: nearest.time_ms,
+                        configuration,
+                        log,
+                        points,
+                    });
+                }
+            }
         }
         let chunk = log.chunk_with(epoch, epoch).await?;
         let (head, time_ms) = (&chunk.head, chunk.get(epoch).map_or(0, |it| it.time_ms));

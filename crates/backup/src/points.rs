@@ -10,7 +10,7 @@ use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Backup, of_backup};
+use crate::{Backup, Damage, of_backup};
 
 pub(crate) const POINTS: &str = "points";
 pub(crate) const INDEXES: &str = "indexes";
@@ -78,8 +78,9 @@ pub(crate) fn index_path(index: &Index) -> String {
     format!("{INDEXES}/{name}.{:016x}.json", index.checksum)
 }
 
-pub(crate) fn documents_path(checksum: u64) -> String {
-    format!("documents/{checksum:016x}.json")
+/// A ledger may have one bundle for years, and no moment can be restored without it. So it has a spare.
+pub(crate) fn documents_paths(checksum: u64) -> [String; 2] {
+    ["", ".copy"].map(|mark| format!("documents/{checksum:016x}{mark}.json"))
 }
 
 impl Backup {
@@ -125,11 +126,17 @@ impl Backup {
     }
 
     pub(crate) async fn documents(&self, checksum: u64) -> Result<Documents> {
-        let path = documents_path(checksum);
-        self.files.decode(&path, &self.checked(&path, checksum).await?).map_err(of_backup)
+        let [path, spare] = documents_paths(checksum);
+        let bytes = match self.checked(&path, checksum).await {
+            Err(error) if error.is::<Damage>() => {
+                self.checked(&spare, checksum).await.or(Err(error))
+            }
+            read => read,
+        };
+        self.files.decode(&path, &bytes?).map_err(of_backup)
     }
 
-    async fn checked(&self, path: &str, checksum: u64) -> Result<Bytes> {
+    pub(crate) async fn checked(&self, path: &str, checksum: u64) -> Result<Bytes> {
         let bytes = self.files.get(path).await.map_err(of_backup)?;
         match xxh3_64(&bytes) == checksum {
             true => Ok(bytes),

@@ -1,6 +1,7 @@
 //! What a follower tells its ledger, through a document in the ledger's own store.
 
 use ledgerline_checkpoints::{CheckpointStore, Result};
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,6 +13,12 @@ const REPORTS: &str = "backups/reports";
 pub struct Report {
     /// Where the backup is.
     pub url: String,
+    /// As [`Backup::token`](crate::Backup::token).
+    #[serde(default)]
+    pub token: Option<u64>,
+    /// How its follower reaches it. Earlier releases do not say.
+    #[serde(default)]
+    pub access: Option<Access>,
     /// Its last epoch.
     pub epoch: Epoch,
     /// The epoch of its newest checkpoint, if it has one.
@@ -31,10 +38,59 @@ pub struct Report {
     pub archive_bytes: u64,
 }
 
+/// The server of a backup's bucket. It names no secret, as the ledger's store must not tell a node which
+/// of its files to read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    endpoint: Option<String>,
+    region: Option<String>,
+    anonymous: bool,
+    has_credentials: bool,
+}
+
+impl Access {
+    pub(crate) fn of(location: &CheckpointsConfig) -> Access {
+        let CheckpointsConfig { endpoint, region, anonymous, credentials, .. } = location.clone();
+        Access { endpoint, region, anonymous, has_credentials: credentials.is_some() }
+    }
+}
+
+pub(crate) fn report_path(url: &str) -> String {
+    format!("{REPORTS}/{:016x}.json", xxh3_64(url.as_bytes()))
+}
+
+fn cloud_of(url: &str) -> Option<&str> {
+    url.split_once("://").map(|(cloud, _)| cloud)
+}
+
 impl Report {
     /// Where it lies in the ledger's store.
     pub fn path(&self) -> String {
-        format!("{REPORTS}/{:016x}.json", xxh3_64(self.url.as_bytes()))
+        report_path(&self.url)
+    }
+
+    /// How a node whose `own` store is this one can try to read the backup, if that is known. Its keys
+    /// go to no server for which the follower has others.
+    pub fn location(&self, own: &CheckpointsConfig) -> Option<CheckpointsConfig> {
+        let (url, cloud) = (self.url.clone(), cloud_of(&self.url));
+        if cloud.is_none() {
+            return Some(CheckpointsConfig { url, ..Default::default() });
+        }
+        let usual = (cloud == cloud_of(&own.url)).then(|| Access::of(own));
+        let Access { endpoint, region, anonymous, has_credentials } =
+            self.access.clone().or(usual.clone())?;
+        let is_own_server = usual.is_some_and(|usual| usual.endpoint == endpoint);
+        // A machine's role means nothing to a server outside its cloud.
+        let has_ambient_key = endpoint.is_none() || std::env::var_os("AWS_ACCESS_KEY_ID").is_some();
+        let can_sign = is_own_server || !has_credentials && has_ambient_key;
+        let (anonymous, credentials) =
+            (anonymous || !can_sign, own.credentials.clone().filter(|_| is_own_server));
+        Some(CheckpointsConfig { url, endpoint, region, anonymous, credentials, more: Vec::new() })
+    }
+
+    /// All that a ledger has just now.
+    pub async fn all(store: &CheckpointStore) -> Result<Vec<Report>> {
+        Report::read(store, &Report::list(store).await?).await
     }
 
     /// The paths of all that a ledger has.

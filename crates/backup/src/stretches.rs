@@ -4,15 +4,18 @@
 //! gap, or when an operator has accepted that the ledger's log lost its end. The two stretches then
 //! share some numbers of epochs, and the later one holds what the ledger went on with.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use ledgerline_checkpoints::{CheckpointStoreError, Files};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
 use crate::log::log_folder;
 use crate::points::PointName;
-use crate::{Backup, of_backup};
+use crate::report::report_path;
+use crate::{Backup, Damage, Report, of_backup};
 
 const STRETCHES: &str = "stretches";
 pub(crate) const REACHES: &str = "reach";
@@ -35,10 +38,20 @@ pub(crate) struct Reach {
     pub current_to_ms: u64,
     /// The stretch's newest point.
     pub point: Option<PointName>,
-    /// Whether the ledger's order log was last seen to lack epochs of this stretch. Once that log is
-    /// trimmed, nothing else shows it.
+    /// Whether the ledger was seen to have gone back, and its order log has not been seen to go on from
+    /// the cursor since. Once that log is trimmed, nothing else shows it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_disputed: bool,
+    /// An epoch that the report in the ledger's store has reached.
+    #[serde(default)]
+    pub reported: Epoch,
+}
+
+impl Reach {
+    pub fn at(cursor: Cursor) -> Reach {
+        let current_to_ms = cursor.time_ms;
+        Reach { cursor, current_to_ms, point: None, is_disputed: false, reported: Epoch(0) }
+    }
 }
 
 pub(crate) fn stretch_path(number: u32) -> String {
@@ -77,18 +90,13 @@ impl Backup {
             return Ok((fence.reach.clone(), None));
         }
         let mut reach = match self.files.read(&reach_path(number)).await {
-            Err(error) if error.is_damage() => Reach {
-                cursor: self.near_end_of(number).await?,
-                current_to_ms: 0,
-                point: None,
-                is_disputed: false,
-            },
+            Err(error) if error.is_damage() => Reach::at(self.near_end_of(number).await?),
             read => read?,
         };
         let damage = loop {
             match self.chunk(number, reach.cursor.epoch().next()).await {
                 Ok(_) if planted!("a-restore-trusts-the-noted-end") => break None,
-                Ok(chunk) => reach.cursor = chunk.head.after,
+                Ok(chunk) => (reach.cursor, reach.is_disputed) = (chunk.head.after, false),
                 Err(CheckpointStoreError::Missing { .. }) => break None,
                 Err(error) if error.is_damage() => break Some(of_backup(error)),
                 Err(error) => return Err(error.into()),
@@ -96,6 +104,25 @@ impl Backup {
         };
         reach.current_to_ms = reach.current_to_ms.max(reach.cursor.time_ms);
         Ok((reach, damage))
+    }
+
+    /// Whether it ends before the epoch that its follower has reported to the ledger in `store`. It is
+    /// then an older copy of the backup that was here.
+    pub async fn has_gone_back(&self, store: &CheckpointStore) -> Result<bool> {
+        let reports = Report::read(store, &[report_path(self.url())]).await?;
+        let Some(report) = reports.iter().find(|report| report.token == self.token()) else {
+            return Ok(false);
+        };
+        let mut numbers = BTreeSet::from_iter(self.stretches().await?);
+        numbers.extend(self.points().await?.iter().map(|point| point.stretch));
+        for number in numbers.into_iter().rev() {
+            match self.end_of(number).await {
+                Ok((reach, None)) if reach.cursor.epoch() < report.epoch => {}
+                Err(error) if !error.is::<Damage>() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     async fn near_end_of(&self, number: u32) -> Result<Cursor> {

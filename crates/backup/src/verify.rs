@@ -11,7 +11,7 @@ use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Build, Epoch};
 
 use crate::log::chunk_path;
-use crate::points::{INDEXES_AT_ONCE, PointName};
+use crate::points::{INDEXES_AT_ONCE, PointName, documents_paths};
 use crate::stretches::{Reach, reach_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, Span, of_backup};
 
@@ -160,7 +160,10 @@ impl Check<'_> {
 
     async fn bundle(&mut self, checksum: u64) -> Result<()> {
         if self.documents.insert(checksum) {
-            self.note(self.backup.documents(checksum).await)?;
+            let copies = 1 + usize::from(self.backup.root.has_spares);
+            for path in &documents_paths(checksum)[..copies] {
+                self.note(self.backup.checked(path, checksum).await)?;
+            }
         }
         Ok(())
     }

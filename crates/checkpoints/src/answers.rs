@@ -19,10 +19,19 @@ const LONGEST_NAMING_S: u32 = 3;
 
 /// Adds a history that begins after `epoch`. It returns once the second that names it is over, so
 /// that no later command can give the same name.
-pub(super) async fn with_next_history(mut histories: Histories, epoch: Epoch) -> Histories {
+///
+/// Restores of one backup may run at the same time. So one that `takes_over` names its history after
+/// an even second, and a copy after an odd one.
+pub(super) async fn with_next_history(
+    mut histories: Histories,
+    epoch: Epoch,
+    takes_over: Option<bool>,
+) -> Histories {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let ahead_s = histories.begin_after(epoch, now.as_secs()).min(LONGEST_NAMING_S);
-    tokio::time::sleep(Duration::from_secs(now.as_secs() + u64::from(ahead_s) + 1) - now).await;
+    let is_odd = now.as_secs() % 2 == 1;
+    let second = now.as_secs() + u64::from(takes_over == Some(is_odd));
+    let ahead_s = histories.begin_after(epoch, second).min(LONGEST_NAMING_S);
+    tokio::time::sleep(Duration::from_secs(second + u64::from(ahead_s) + 1) - now).await;
     histories
 }
 
@@ -43,7 +52,8 @@ impl CheckpointStore {
     /// Notes that the epochs after this one may get other results than consumers have read. No node
     /// may run.
     pub async fn begin_history_after(&self, epoch: Epoch) -> Result<()> {
-        let Histories { reruns, .. } = with_next_history(self.histories().await?, epoch).await;
+        let Histories { reruns, .. } =
+            with_next_history(self.histories().await?, epoch, None).await;
         self.put_list(RERUNS, &reruns).await
     }
 
@@ -80,5 +90,17 @@ impl CheckpointStore {
         let Some(list) = self.objects.find(copy).await? else { return without_copy };
         tracing::warn!("{path} in {} is lost or damaged; copy {copy} over it", self.url());
         Ok(list)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_takeover_and_a_copy_that_end_together_name_different_histories() {
+        let name = |takes_over| with_next_history(Histories::default(), Epoch(1), Some(takes_over));
+        let (heir, copy) = crate::block_on(futures::future::join(name(true), name(false)));
+        assert_ne!(heir.current, copy.current);
     }
 }

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::answers::{PUBLISHED_ENDS, RERUNS};
 use super::layer::{LayerName, overlap};
-use super::losses::LOSSES;
+use super::losses::{LOSSES, LogLosses};
 use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, Underlay, spawn_blocking};
 use super::part::PartRecord;
@@ -134,9 +134,31 @@ impl Contents {
         Ok(rows.chain(others.into_iter().map(DataFile::named)).collect())
     }
 
+    /// Strikes from its parts the results and keys that it does without. Whoever copies a store that is
+    /// made of it would otherwise look for those files.
+    pub(super) fn strike_unneeded_results(&mut self, store: &Files) -> Result<()> {
+        for index in &mut self.indexes {
+            if !index.has_results && !index.path.starts_with(LAYERS) {
+                let mut part: PartRecord = store.decode(&index.path, &index.bytes)?;
+                (part.results, part.keys) = Default::default();
+                index.bytes = document::encode(&part);
+                index.checksum = xxh3_64(&index.bytes);
+            }
+        }
+        Ok(())
+    }
+
     /// Each index, as a document.
     pub(super) fn documents(&self) -> impl Iterator<Item = (String, String)> {
         self.indexes.iter().map(|it| (it.path.clone(), String::from_utf8_lossy(&it.bytes).into()))
+    }
+}
+
+impl Files {
+    /// What was known of the order log's losses when these [documents](CheckpointStore::documents) were read.
+    pub fn losses_in(&self, documents: &Documents) -> Result<LogLosses> {
+        let losses = documents.get(LOSSES).map(|text| self.decode(LOSSES, text.as_bytes()));
+        Ok(losses.transpose()?.unwrap_or_default())
     }
 }
 

@@ -59,6 +59,10 @@ struct Genesis {
     /// What else a ledger that is restored from a backup begins with.
     #[serde(default, skip_serializing_if = "Documents::is_empty")]
     documents: Documents,
+    /// Segments that an interrupted restore of a later moment has left. Retention would go by their age,
+    /// so whoever finishes the creation deletes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    strays: Vec<String>,
 }
 
 fn genesis_path(attempt: u64) -> String {
@@ -175,7 +179,8 @@ impl CheckpointStore {
             tables: tables.clone(),
             expiring: expiring.clone(),
         };
-        let genesis = Genesis { manifest, bases: bases.clone(), documents: Documents::new() };
+        let (documents, strays) = Default::default();
+        let genesis = Genesis { manifest, bases: bases.clone(), documents, strays };
         self.create(identity, (*attempt, *digest), genesis).await
     }
 
@@ -185,9 +190,10 @@ impl CheckpointStore {
     pub async fn create_restored_ledger(
         &self,
         identity: &Identity,
-        contents: Contents,
+        mut contents: Contents,
         past: Histories,
     ) -> Result<()> {
+        contents.strike_unneeded_results(&self.files())?;
         let Manifest { tables, expiring, layout, configuration, .. } = contents.manifest.clone();
         assert!(
             (configuration, identity.configuration.number) == (1, 1) && identity.layout == layout
@@ -202,7 +208,8 @@ impl CheckpointStore {
             indexes,
             checked: None,
         };
-        let histories = with_next_history(past, contents.manifest.epoch()).await;
+        let takes_over = identity.configuration.ancestry.and_then(|past| past.has_taken_over);
+        let histories = with_next_history(past, contents.manifest.epoch(), takes_over).await;
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),
@@ -213,7 +220,8 @@ impl CheckpointStore {
         let documents = contents.documents().chain(own).collect();
         let mut first = identity.clone();
         first.configuration.number = 0;
-        let genesis = Genesis { manifest: contents.manifest, bases: Vec::new(), documents };
+        let (bases, strays) = Default::default();
+        let genesis = Genesis { manifest: contents.manifest, bases, documents, strays };
         self.create(&first, (rand::random(), identity.ledger), genesis).await
     }
 
@@ -227,16 +235,15 @@ impl CheckpointStore {
         &self,
         identity: &Identity,
         (attempt, digest): (u64, u64),
-        genesis: Genesis,
+        mut genesis: Genesis,
     ) -> Result<()> {
         let locations = self.objects.apart().len();
         if locations > 1 {
             self.claim().await?;
             self.objects.mark_locations(attempt).await?;
         }
-        // An interrupted restore of a later moment leaves these, and retention would go by their age.
-        // They are listed while no node can write, and only the winner of a race deletes them.
-        let strays = self.topics_shelf(0).paths_after(genesis.manifest.epoch()).await?;
+        // They are listed while no node can write.
+        genesis.strays = self.topics_shelf(0).paths_after(genesis.manifest.epoch()).await?;
         self.objects.put(&genesis_path(attempt), document::encode(&genesis)).await?;
         let root = Root {
             identity: identity.clone(),
@@ -250,7 +257,6 @@ impl CheckpointStore {
             self.objects.delete(vec![genesis_path(attempt)]).await?;
             return Err(self.already_holds_a_ledger());
         }
-        self.objects.delete(strays).await?;
         self.newest_manifest().await?;
         self.forget_staged().await
     }
@@ -288,9 +294,10 @@ impl CheckpointStore {
             let newest = newest.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
             return self.manifest(newest).await;
         }
-        let Genesis { manifest, bases, documents } =
+        let Genesis { manifest, bases, documents, strays } =
             self.objects.read(&genesis_path(attempt)).await?;
         self.release_claims().await?;
+        self.objects.delete(strays).await?;
         let indexes = stream::iter(bases).map(|(name, files)| async move {
             self.objects.put(&name.index_path(), document::encode(&files)).await
         });

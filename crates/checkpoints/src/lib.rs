@@ -113,6 +113,7 @@ mod spares;
 mod staging;
 mod timelines;
 pub mod topics;
+mod unread;
 mod uploads;
 mod vacancy;
 

@@ -14,11 +14,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use ledgerline_backup::Report;
-use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Verdict};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka_connector::Published;
-use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{Decision, LaneState, Mark, Partition};
 use tokio::time::{sleep, timeout};
 
@@ -98,7 +97,7 @@ pub(crate) async fn approve_end(
 /// The results of one checkpoint, and how many of them Kafka lacks.
 pub(crate) struct Results<'a> {
     checkpoint_store: &'a CheckpointStore,
-    lanes: Vec<LaneState>,
+    manifest: Manifest,
     kafka: Option<Published>,
 }
 
@@ -113,8 +112,7 @@ impl<'a> Results<'a> {
         let identity = checkpoint_store.identity_in(manifest.configuration).await?;
         let version = identity.version_in(application)?;
         let kafka = config.kafka.as_ref().map(|it| Published::new(it, version, &identity));
-        let (lanes, kafka) = (manifest.checkpoint.lanes, kafka.transpose()?);
-        Ok(Results { checkpoint_store, lanes, kafka })
+        Ok(Results { checkpoint_store, manifest, kafka: kafka.transpose()? })
     }
 
     /// Waits while somebody publishes them. If some stay unpublished, `goal` decides whether that is
@@ -144,32 +142,24 @@ impl<'a> Results<'a> {
         Ok(())
     }
 
-    /// An ended ledger serves no native topic. Only a restore of its backup would.
+    /// An ended ledger serves no native topic, but a restore of its backup does. If it starts over
+    /// instead, the new ledger is refused.
     async fn check_no_group_is_behind(&self) -> Result<()> {
-        let counts = self.lanes.iter().flat_map(LaneState::result_counts);
-        let ends =
-            BTreeMap::from_iter(counts.map(|(of, count)| (PartitionId::of_output(of), count)));
-        let is_behind = |(_, id, offset): &(&str, PartitionId, i64)| {
-            ends.get(&Some(*id)).is_some_and(|end| *offset < end.cast_signed())
-        };
-        let Some((group, ..)) = self.lanes[0].consumer_groups.offsets().find(is_behind) else {
-            return Ok(());
-        };
-        if Report::list(self.checkpoint_store).await?.is_empty() {
-            return Err(Unread(group.into()).into());
+        match self.checkpoint_store.group_behind(&self.manifest).await? {
+            Some(group) if Report::list(self.checkpoint_store).await?.is_empty() => {
+                Err(Unread(group).into())
+            }
+            _ => Ok(()),
         }
-        tracing::warn!(
-            "consumer group `{group}` has unread records, which only a restore of the backup will serve"
-        );
-        Ok(())
     }
 
     /// Asks the brokers. The results of a partition that gives no answer all count as unpublished.
     pub async fn count_unpublished(&self) -> Result<u64> {
         let Some(kafka) = &self.kafka else { return Ok(0) };
-        let marks = self.lanes.iter().map(|lane| self.checkpoint_store.load_marks(lane));
+        let lanes = &self.manifest.checkpoint.lanes;
+        let marks = lanes.iter().map(|lane| self.checkpoint_store.load_marks(lane));
         let marks = BTreeMap::from_iter(try_join_all(marks).await?.into_iter().flatten());
-        let due = self.lanes.iter().flat_map(|lane| {
+        let due = lanes.iter().flat_map(|lane| {
             let counts =
                 lane.result_counts().filter(|(partition, _)| kafka.has_topic_for(*partition));
             counts.filter(|&(partition, count)| count > count_given_up(lane, partition))

@@ -175,7 +175,17 @@ pub async fn end_ledger(
         true => replay(application, config, &checkpoint_store, goal).await?,
         false => replay_here(application, config, &checkpoint_store, goal).await?,
     }
-    let end = checkpoint_store.newest_manifest().await?.epoch();
+    let last = checkpoint_store.newest_manifest().await?;
+    let end = last.epoch();
+    if config.kafka.is_none() && accepts_missing_results {
+        checkpoint_store.give_up_unread(end).await?;
+    }
+    // Events may have run since the groups were checked.
+    if let Some(group) = checkpoint_store.stranded_group(&last).await? {
+        tracing::warn!(
+            "consumer group `{group}` has unread records, which only a restore of a backup will serve"
+        );
+    }
     if config.kafka.is_some() && !accepts_missing_results {
         checkpoint_store.mark_all_published(end).await?;
     }

@@ -27,6 +27,9 @@ pub struct Origin {
     /// Whether an operator has accepted that these tables lack its last events, in order to replace it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_given_up: bool,
+    /// A consumer group that had unread records when it ended, unless an operator has accepted that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unread_by: Option<String>,
     /// The `Idempotency-Time`s of the requests that it has run, as spans of milliseconds.
     pub request_times: Vec<(u64, u64)>,
     /// The ids that it and its forerunners have given to producers of native topics.
@@ -52,6 +55,8 @@ impl Origin {
         let left = lanes.iter().map(|lane| lane.keys.time_left(lane.time)).max();
         let is_final = checkpoint_store.is_final(manifest.epoch()).await?;
         let record = if is_final { checkpoint_store.settings().await? } else { None };
+        let unread_by =
+            if is_final { checkpoint_store.stranded_group(manifest).await? } else { None };
         let identity = checkpoint_store.identity_in(manifest.configuration).await?;
         Ok(Origin {
             version: Some(identity.configuration.version),
@@ -59,6 +64,7 @@ impl Origin {
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final,
             is_given_up: false,
+            unread_by,
             settings: record.map(|record| record.current),
             request_times: KeyWindow::times_ever(lanes),
             producers: lanes[0].earlier_producers.and_own_through(manifest.epoch()),
@@ -77,6 +83,18 @@ impl Origin {
             tracing::info!("the new ledger runs version {first}; this binary's newest is {newest}");
         }
         first
+    }
+
+    /// Refuses to start over from a ledger whose consumers had not finished, unless that `is_accepted`.
+    pub fn check_nothing_is_unread(&self, is_accepted: bool) -> Result<()> {
+        match &self.unread_by {
+            Some(group) if !is_accepted => anyhow::bail!(
+                "consumer group `{group}` had unread records when the old ledger ended, and a ledger that \
+                 starts from its tables does not serve those. To keep them, restore its backup, which \
+                 `backup follow` can still make. To go on without them, pass --accept-missing-results"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Has a new ledger refuse the retries that name their time or their producer, however late they come.

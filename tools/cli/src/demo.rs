@@ -53,6 +53,7 @@ impl Demo {
         let (accounts, tables) = (Accounts::new(self.wallets)?, folder.path().join("tables"));
         accounts.write_tables(&tables)?;
         let options = Options {
+            accept_missing_results: false,
             change_feed: Vec::new(),
             application_unchanged: false,
             dir: folder.path().join("ledger"),

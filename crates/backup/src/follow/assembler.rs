@@ -111,6 +111,11 @@ impl Assembler {
         self.lanes[usize::from(lane.0)].state.log_offset
     }
 
+    /// The digest of the last batch of a lane that has counted.
+    pub fn digest(&self, lane: LaneId) -> u64 {
+        self.lanes[usize::from(lane.0)].state.digest
+    }
+
     /// Says that a lane had no more records at some time after the last checkpoint was noted. So a
     /// receipt that is missing before that checkpoint will never come.
     pub fn note_end(&mut self, lane: LaneId) {

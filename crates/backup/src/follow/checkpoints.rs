@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Ending, RETRY_AFTER, Session};
 use crate::points::{INDEXES, PointDocument, PointName, index_path};
 use crate::retention::{self, DATA};
+use crate::stretches::Reach;
 use crate::{Damage, FILES_AT_ONCE, now_ms};
 
 /// A busy ledger has a checkpoint every few seconds. A replay of this long costs a restore little.
@@ -43,7 +44,8 @@ pub(super) async fn copy(
     mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
 ) -> Ending {
     // A checkpoint of another history must not join the epochs that the stretch has.
-    if session.reach.borrow().cursor != session.start {
+    let Reach { cursor, point, .. } = session.reach.borrow().clone();
+    if cursor != session.start || point.is_some() {
         session.confirmed.cancelled().await;
     }
     let (held, indexes, documents, swept_at, ages) = Default::default();
@@ -80,18 +82,28 @@ impl Copier<'_> {
         let mut handovers = store.handovers().await?;
         handovers.retain(|&epoch| copied < Some(epoch) && epoch < newest.epoch());
         for epoch in handovers {
-            match async { self.add(store.manifest(epoch).await?).await }.await {
+            let add = async {
+                match store.manifest(epoch).await {
+                    Err(error) if error.is_missing() => {
+                        let left = store.remains_of_handover(epoch).await?;
+                        self.add(left.manifest.clone(), Some(left)).await
+                    }
+                    manifest => self.add(manifest?, None).await,
+                }
+            };
+            match add.await {
                 Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
                     tracing::warn!("checkpoint {epoch}, where the build changed, is gone: {error}");
                 }
                 added => _ = added?,
             }
         }
-        self.add(newest).await
+        self.add(newest, None).await
     }
 
-    /// Makes a point of a checkpoint. `false` if the stretch is no longer the newest.
-    async fn add(&mut self, manifest: Manifest) -> Result<bool> {
+    /// Makes a point of a checkpoint, or of the `remains` of one that the ledger has collected. `false`
+    /// if the stretch is no longer the newest.
+    async fn add(&mut self, manifest: Manifest, remains: Option<Contents>) -> Result<bool> {
         let Session { follower, stretch, start, .. } = self.session;
         let (backup, store, epoch) = (&follower.backup, &follower.store, manifest.epoch());
         let (stretches, mut points) = tokio::try_join!(backup.stretches(), backup.points())?;
@@ -124,10 +136,18 @@ impl Copier<'_> {
 
         let own = points.iter().filter(|point| point.stretch == *stretch);
         let copied = own.rev().take(POINTS_WITH_LATE_SEGMENTS).last().map(|point| point.epoch);
-        let (contents, hold) =
-            store.contents(manifest, follower.publishes, &mut self.indexes).await?;
-        self.copy_files(&contents, copied.unwrap_or_default()).await?;
-        drop(hold);
+        let contents = if let Some(remains) = remains {
+            self.copy_files(&remains, copied.unwrap_or_default()).await?;
+            // The topics' retention may have deleted some of its records meanwhile.
+            let segments = backup.store.segments_of(remains.manifest.segment_epochs()).await?;
+            backup.check_segments(&remains.manifest, &segments).await?;
+            remains
+        } else {
+            let (contents, _hold) =
+                store.contents(manifest, follower.publishes, &mut self.indexes).await?;
+            self.copy_files(&contents, copied.unwrap_or_default()).await?;
+            contents
+        };
 
         points.push(name);
         // One clock that is far ahead must not empty the backup.

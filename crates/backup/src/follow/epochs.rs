@@ -37,6 +37,8 @@ struct Lane {
     records: BoxStream<'static, Result<Records>>,
     /// Whether the first record must be the last batch that the backup has.
     is_unchecked: bool,
+    /// That batch's digest, if it is trimmed and in dispute. Only a batch that names it confirms the lane.
+    doubted: Option<u64>,
     /// Whether it was seen to go on from that batch.
     is_confirmed: bool,
     /// That of the last record.
@@ -154,7 +156,7 @@ fn open_lanes(follower: &Follower, cursor: &Cursor) -> Vec<Lane> {
 fn open_lane(follower: &Follower, lane: LaneId, offset: i64, is_unchecked: bool) -> Lane {
     let source = (follower.log.clone(), follower.store.files());
     let records = archive::read(source, lane, offset - i64::from(is_unchecked));
-    Lane { records, is_unchecked, is_confirmed: false, timeline: 0 }
+    Lane { records, is_unchecked, doubted: None, is_confirmed: false, timeline: 0 }
 }
 
 async fn read_any(lanes: &mut [Lane], wanted: &[LaneId]) -> (LaneId, Result<Records>) {
@@ -224,11 +226,10 @@ impl Copier<'_> {
         let Records { records, origin, .. } = match read.map_err(anyhow::Error::downcast) {
             Ok(read) => read,
             // The log may have been trimmed just after the backup's last batch.
-            Err(Ok(ReadError::Trimmed { .. }))
-                if lane.is_unchecked && !self.session.reach.borrow().is_disputed =>
-            {
-                let offset = self.assembler.cursor.checkpoint.lanes[usize::from(id.0)].log_offset;
-                *lane = open_lane(follower, id, offset, false);
+            Err(Ok(ReadError::Trimmed { .. })) if lane.is_unchecked => {
+                let last = &self.assembler.cursor.checkpoint.lanes[usize::from(id.0)];
+                let doubted = self.session.reach.borrow().is_disputed.then_some(last.digest);
+                *lane = Lane { doubted, ..open_lane(follower, id, last.log_offset, false) };
                 return Ok(None);
             }
             Err(Ok(ReadError::Trimmed { .. })) => return Ok(Some(Cause::Dropped)),
@@ -252,7 +253,7 @@ impl Copier<'_> {
                 format!("cannot read offset {offset} of lane {id}; run the ledger's own release")
             })?;
         }
-        lane.is_confirmed = !lane.is_unchecked;
+        lane.is_confirmed = !lane.is_unchecked && lane.doubted != Some(self.assembler.digest(id));
         Ok(None)
     }
 
@@ -294,14 +295,22 @@ impl Copier<'_> {
     }
 }
 
-/// Writes a chunk through any outage, and says whether the name holds this one.
+/// Writes a chunk through any outage, and says whether the name holds this one. It replaces a damaged one.
 async fn write(follower: &Follower, path: &str, bytes: Bytes) -> bool {
     loop {
         follower.clearance().await;
-        match follower.backup.files.create(path, bytes.clone()).await {
-            Ok(stored) => {
+        let written = async {
+            let stored = follower.backup.files.create(path, bytes.clone()).await?;
+            if stored != bytes && Chunk::decode(&stored).is_err() {
+                follower.clearance().await;
+                return follower.backup.files.put(path, bytes.clone()).await.map(|()| true);
+            }
+            Ok(stored == bytes)
+        };
+        match written.await {
+            Ok(is_own) => {
                 follower.totals.lock().log.add(bytes.len());
-                return stored == bytes;
+                return is_own;
             }
             Err(error) => tracing::warn!("waiting for the backup's store: {error}"),
         }

@@ -1,7 +1,5 @@
 //! A follower's side of the [fence](crate::Fence).
 
-use anyhow::{Result, bail};
-use ledgerline_checkpoints::patiently;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Follower, NOTE_EVERY};
@@ -31,20 +29,5 @@ impl Follower {
             }
             sleep_until(began + NOTE_EVERY).await;
         }
-    }
-
-    /// Halts a ledger that has been replaced, as a supervisor may start it when its region returns.
-    pub(super) async fn give_way(&self) -> Result<()> {
-        let url = self.backup.url();
-        if patiently(|| self.store.current_identity()).await?.configuration.has_ended {
-            tracing::info!("the ledger has ended, and its backup {url} is fenced");
-            return Ok(());
-        }
-        let reason = format!(
-            "its backup {url} is fenced, so another ledger has taken its place. It must not run \
-             beside that one. `backup lost-events` lists the events that only this one has"
-        );
-        patiently(|| self.store.halt(&reason)).await?;
-        bail!("the ledger is halted: {reason}")
     }
 }

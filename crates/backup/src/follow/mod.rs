@@ -3,15 +3,14 @@
 //! A follower has no state but the backup. It finds the end of the newest stretch, and copies epochs
 //! and checkpoints side by side. The ledger never waits for it. Of two followers, the one that loses
 //! the name of a chunk stands by for as long as the other makes progress.
-//!
-//! The backup is a witness of the order log. If that log lacks epochs which the backup holds, the
-//! follower adds nothing until they are back, or an operator has accepted their loss.
 
 mod assembler;
 mod checkpoints;
 mod epochs;
 mod fenced;
+mod mending;
 mod published;
+mod resume;
 mod settings;
 mod totals;
 
@@ -20,7 +19,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files, Manifest};
 use ledgerline_config::CheckpointsConfig;
@@ -34,9 +33,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::totals::Totals;
 use crate::chunk::Cursor;
-use crate::points::documents_path;
-use crate::stretches::{Reach, Stretch, reach_path};
-use crate::{Backup, Damage, LogSource, Report, millis, now_ms, shown};
+use crate::points::documents_paths;
+use crate::stretches::{Reach, reach_path};
+use crate::{Access, Backup, LogSource, Replaced, Report, now_ms};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -64,6 +63,7 @@ pub struct Follower {
     store: CheckpointStore,
     log: Arc<dyn LogSource>,
     backup: Backup,
+    access: Access,
     settings: Settings,
     /// Whether the ledger publishes to an outside Kafka, which may lack any results that it keeps.
     publishes: bool,
@@ -126,6 +126,7 @@ impl Follower {
             store,
             log,
             backup,
+            access: Access::of(location),
             settings,
             publishes,
             totals,
@@ -147,7 +148,7 @@ impl Follower {
         let mut work = pin!(async {
             tokio::select! {
                 ended = self.work(&stopping) => ended,
-                () = self.until_fenced() => self.give_way().await,
+                () = self.until_fenced() => Replaced::new(&self.store, self.backup.url()).halt(&self.store).await,
             }
         });
         tokio::select! {
@@ -170,7 +171,12 @@ impl Follower {
         loop {
             let attempt = async {
                 let session = self.resume(broken.as_ref()).await?;
-                anyhow::Ok((session.run(stopping).await?, session))
+                let ending = session.run(stopping).await?;
+                if matches!(ending, Ending::Broken(_)) && session.confirmed.is_cancelled() {
+                    // A dispute that this session has settled must not count against the next stretch.
+                    session.note_reach().await?;
+                }
+                anyhow::Ok((ending, session))
             };
             let ended = tokio::select! {
                 ended = attempt => ended,
@@ -199,76 +205,6 @@ impl Follower {
         }
     }
 
-    /// Goes on where the backup ends, or else begins a stretch at the ledger's newest checkpoint.
-    async fn resume(self: &Arc<Self>, broken: Option<&Break>) -> Result<Arc<Session>> {
-        self.clearance().await;
-        let (mut number, mut cause, mut end) = (0, None, None);
-        let (stretches, points) = tokio::try_join!(self.backup.stretches(), self.backup.points())?;
-        if let Some(newest) = stretches.last().copied().max(points.last().map(|it| it.stretch)) {
-            let found = tokio::try_join!(self.backup.stretch(newest), self.backup.end_of(newest));
-            cause = Some(match found {
-                Ok((stretch, (mut reach, None))) => {
-                    let Some((_, cause)) =
-                        broken.filter(|it| it.0 == (newest, reach.cursor.epoch()))
-                    else {
-                        reach.point = points.last().copied().filter(|it| it.stretch == newest);
-                        return self.session(stretch, reach).await;
-                    };
-                    self.check_may_leave((newest, &reach), *cause).await?;
-                    end = Some(reach.cursor);
-                    cause.to_string()
-                }
-                Ok((_, (_, Some(damage)))) | Err(damage) => {
-                    damage.downcast::<Damage>()?.to_string()
-                }
-            });
-            number = newest + 1;
-        }
-        // The halt is no lasting error of the backup's.
-        self.store.check_not_halted().await.map_err(|halt| anyhow!("{halt}"))?;
-        let losses = Some(self.store.log_losses().await?.accepted);
-        let manifest = self.store.newest_manifest().await?;
-        let start = Cursor { losses, ..Cursor::at(&manifest, self.time_of(&manifest).await?) };
-        if let Some(cause) = &cause {
-            ensure!(end.is_none_or(|end| end.checkpoint != start.checkpoint), "{cause}");
-            let (epoch, time) = (start.epoch(), shown(start.time_ms));
-            tracing::warn!(
-                "the backup may lack some moments before epoch {epoch}, at {time}: {cause}"
-            );
-        }
-        self.clearance().await;
-        let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
-        let cursor = stretch.start.clone();
-        let (current_to_ms, point, is_disputed) = (cursor.time_ms, None, false);
-        self.session(stretch, Reach { cursor, current_to_ms, point, is_disputed }).await
-    }
-
-    /// A later stretch outranks an earlier one in a restore. So this refuses to begin one on a log that
-    /// has gone back, unless an operator has accepted a loss since the backup's last epoch.
-    async fn check_may_leave(&self, (stretch, reach): (u32, &Reach), cause: Cause) -> Result<()> {
-        let (end, accepted) = (reach.cursor.epoch(), self.store.log_losses().await?.accepted);
-        let has_gone_back = match cause {
-            Cause::OtherHistory(_) => true,
-            Cause::Dropped => {
-                reach.is_disputed || self.store.newest_manifest().await?.epoch() < end
-            }
-        };
-        if !has_gone_back || reach.cursor.losses.is_some_and(|before| accepted > before) {
-            return Ok(());
-        }
-        let objection = format!(
-            "the ledger has lost epochs that its backup holds, so the backup stays at epoch {end}. \
-             Put the ledger's newer disks back, or fail over to the backup. To go on without those \
-             epochs, give `backup follow` an empty location"
-        );
-        if !reach.is_disputed {
-            self.note_reach(stretch, &Reach { is_disputed: true, ..reach.clone() }).await?;
-        }
-        *self.objection.lock() = Some(objection.clone());
-        self.report(reach.clone(), None).await?;
-        bail!(objection)
-    }
-
     async fn note_reach(&self, stretch: u32, reach: &Reach) -> Result<()> {
         let bytes = Files::encode(reach);
         self.totals.lock().others.add(bytes.len());
@@ -279,33 +215,6 @@ impl Follower {
     /// The time by the ledger's clocks, or else by this machine's.
     fn now_ms(&self) -> u64 {
         self.log.now_ms().unwrap_or_else(now_ms)
-    }
-
-    /// A ledger that has had no epoch has no calendar time yet.
-    async fn time_of(&self, manifest: &Manifest) -> Result<u64> {
-        Ok(match manifest.checkpoint.calendar().0 {
-            0 => millis(self.store.completed_at(manifest.epoch()).await?).min(now_ms()),
-            time_ms => time_ms,
-        })
-    }
-
-    async fn session(self: &Arc<Self>, stretch: Stretch, reach: Reach) -> Result<Arc<Session>> {
-        tracing::info!(
-            "following the ledger into {}, after epoch {}",
-            self.backup.url(),
-            reach.cursor.epoch()
-        );
-        self.clearance().await;
-        // A point is written only once this exists, so that its loss shows.
-        self.backup.files.create(&reach_path(stretch.number), Files::encode(&reach)).await?;
-        Ok(Arc::new(Session {
-            follower: self.clone(),
-            stretch: stretch.number,
-            start: stretch.start,
-            reach: watch::Sender::new(reach),
-            problem: Mutex::default(),
-            confirmed: CancellationToken::new(),
-        }))
     }
 
     async fn stand_by(&self, stretch: u32) {
@@ -329,9 +238,10 @@ impl Follower {
         }
         let bytes = Files::encode(&self.store.documents().await?);
         let checksum = xxh3_64(&bytes);
-        self.totals.lock().others.add(bytes.len());
+        self.totals.lock().others.add(2 * bytes.len());
         self.clearance().await;
-        self.backup.files.put(&documents_path(checksum), bytes).await?;
+        let (files, [path, spare]) = (&self.backup.files, documents_paths(checksum));
+        tokio::try_join!(files.put(&path, bytes.clone()), files.put(&spare, bytes.clone()))?;
         Ok(checksum)
     }
 
@@ -354,6 +264,8 @@ impl Follower {
         let problem = self.objection.lock().clone().or(problem);
         let report = Report {
             url: self.backup.url().into(),
+            token: self.backup.token(),
+            access: Some(self.access.clone()),
             epoch: cursor.epoch(),
             checkpoint: point.map(|point| point.epoch),
             offsets: offsets.into_iter().map(|(_, offset)| offset).collect(),
@@ -390,6 +302,7 @@ impl Session {
             never = self.watch_checkpoints(newest) => match never {},
             never = self.keep_noting(|| self.note_reach()) => match never {},
             never = self.keep_noting(|| self.report()) => match never {},
+            never = self.mend_files() => match never {},
             never = self.sample_lag() => match never {},
             finished = self.finish(stopping) => finished.map(|()| Ending::Stopped),
         }
@@ -461,7 +374,14 @@ impl Session {
 
     async fn report(&self) -> Result<()> {
         let (reach, problem) = (self.reach.borrow().clone(), self.problem.lock().clone());
-        self.follower.report(reach, problem).await
+        let epoch = reach.cursor.epoch();
+        self.follower.report(reach, problem).await?;
+        // That is no progress, so it wakes nobody.
+        self.reach.send_if_modified(|reach| {
+            reach.reported = epoch;
+            false
+        });
+        Ok(())
     }
 
     /// What a disaster would cost at any instant, once the backup has first been current.

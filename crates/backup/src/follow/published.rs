@@ -1,4 +1,4 @@
-//! Noting that a ledger has ended with all its outputs in Kafka, so that its heir does not repeat them.
+//! Noting that a ledger has ended with all its records in Kafka, so that its heir need not publish them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use crate::{Backup, of_backup};
 const ALL_PUBLISHED: &str = "all-published.json";
 
 impl Backup {
-    /// Whether its ledger ended at this epoch, and an outside Kafka then held every record of its outputs.
-    pub async fn were_outputs_published_at(&self, epoch: Epoch) -> Result<bool> {
+    /// Whether its ledger ended at this epoch, and an outside Kafka then held all its results and outputs.
+    pub async fn was_all_published_at(&self, epoch: Epoch) -> Result<bool> {
         match self.files.find(ALL_PUBLISHED).await {
             Err(error) if error.is_damage() => Ok(false),
             found => Ok(found.map_err(of_backup)? == Some(epoch)),
@@ -30,11 +30,8 @@ impl Follower {
         &self,
         mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
     ) -> Infallible {
-        let has_outputs = |newest: &Arc<Manifest>| !newest.layout.outputs.is_empty();
         while self.publishes && checkpoints.changed().await.is_ok() {
-            while checkpoints.borrow().as_ref().is_some_and(has_outputs)
-                && let Err(error) = self.await_published_end().await
-            {
+            while let Err(error) = self.await_published_end().await {
                 tracing::warn!("cannot tell whether the ledger has ended: {error:#}");
                 sleep(NOTE_EVERY).await;
             }

@@ -411,3 +411,30 @@ fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
         assert_eq!(checkpoint_store.damage(), None);
     }
 }
+
+#[test]
+fn only_the_files_of_an_old_handover_stay_and_only_until_it_is_released() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let store = ledger.checkpoint_store.clone();
+    ledger.run(2);
+    let handover = ledger.newest();
+    wait(store.keep_handover(handover)).unwrap();
+    for count in 1..=730 {
+        let changes = ledger.random_changes(1, 8);
+        ledger.checkpoint(changes);
+        if count % 73 == 0 {
+            ledger.compact_and_collect(Retention::default());
+        }
+    }
+    ledger.compact_and_collect(Retention::default());
+    assert!(wait(store.checkpoints()).unwrap().len() < 10);
+    let remains = wait(store.remains_of_handover(handover)).unwrap();
+    let files = remains.files(&store.files()).unwrap();
+    let count_whole =
+        || files.iter().filter(|file| wait(file.read(&store.files())).is_ok()).count();
+    assert!(!files.is_empty() && count_whole() == files.len());
+
+    wait(store.release_handover(handover)).unwrap();
+    ledger.compact_and_collect(Retention::default());
+    assert!(count_whole() < files.len());
+}

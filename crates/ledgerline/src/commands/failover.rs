@@ -78,17 +78,21 @@ async fn holds_the_end(
 ) -> Result<bool> {
     let began = Instant::now();
     loop {
-        let last = backup.spans().await?.pop().map(|span| Moment::Epoch(*span.epochs.end()));
-        let restore =
-            Restore::find(application, backup.clone(), last.unwrap_or(Moment::Latest)).await?;
+        let (fenced, damage) = backup.as_if_fenced().await?;
+        if let Some(damage) = damage.filter(|_| waits) {
+            return Err(damage.context(
+                "the backup's last epochs cannot be read. Nothing was fenced. Repeat this once `backup \
+                 follow` has copied a later checkpoint, or to go without them, pass --accept-data-loss",
+            ));
+        }
+        let restore = Restore::find(application, fenced, Moment::Latest).await?;
         let identity = restore.identity().await?;
         let has_ended = identity.configuration.has_ended;
         let patience = if has_ended { CHECKPOINT_PATIENCE } else { END_PATIENCE };
         // The follower notes that a moment after the end, unless missing results were accepted.
         let awaits_note = identity.kafka.is_some()
-            && !identity.layout.outputs.is_empty()
             && began.elapsed() < END_PATIENCE
-            && !backup.were_outputs_published_at(restore.epoch()).await?;
+            && !backup.was_all_published_at(restore.epoch()).await?;
         let is_whole = has_ended && !restore.needs_replay() && !awaits_note;
         if !waits || is_whole || began.elapsed() >= patience {
             return Ok(has_ended);

@@ -7,12 +7,13 @@ use anyhow::{Result, ensure};
 use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
-use ledgerline_kafka_connector::{self as kafka, Prepared, Start};
+use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
 use ledgerline_protocol::Epoch;
 use ledgerline_runtime::backup::{Positions, Restore};
 use ledgerline_tables::source_positions;
 
 use super::backup::location;
+use super::origin::bequeath_sources;
 use crate::{Application, Timestamp};
 
 /// A moment of a backup, if the command line names one.
@@ -74,12 +75,8 @@ pub(super) async fn init(
             Some((brokers, kafka::prepare_existing(brokers, (version, &layout), target).await?));
     }
     restore.replay(&config.tuning, Some(target)).await?;
-    if let Some(loss) = restore.records_left_behind(config).await? {
-        ensure!(
-            accepts_missing_results || !restore.takes_over(),
-            "{loss}. No ledger was created. Restore to the same kind of topics, or run `init` with \
-             --accept-missing-results"
-        );
+    if !accepts_missing_results {
+        restore.check_leaves_nothing_unread(config).await?;
     }
 
     let mut topics = None;
@@ -90,7 +87,17 @@ pub(super) async fn init(
             kafka::patiently(|| topics.starts_at(brokers, version, start, applied, target)).await
         };
         starts_at(&existing).await?;
-        let prepared = kafka::prepare(brokers, (version, &layout), target).await?;
+        let mut prepared = kafka::prepare(brokers, (version, &layout), target).await?;
+        // A mere copy must not delete records that the original or its heir may need.
+        if restore.is_original_gone().await? {
+            bequeath_sources(applied, start, &mut prepared.identity);
+        }
+        let names = TopicNames::new(brokers, version, &layout);
+        for source in names.streams().map(|stream| names.source(stream)) {
+            if !prepared.identity.created_sources.contains(source) {
+                println!("The source {source} existed already, so the ledger will never trim it.");
+            }
+        }
         let starts = starts_at(&prepared).await?;
         topics = Some((prepared.identity, starts));
     }

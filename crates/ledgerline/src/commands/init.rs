@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
 use super::from_backup::{self, FromBackup};
-use super::origin::{Origin, Past};
+use super::origin::{Origin, Past, bequeath_sources};
 use crate::snapshot::MAY_LACK_EVENTS;
 use crate::{Application, snapshot};
 
@@ -45,8 +45,8 @@ pub struct Init {
     /// lack events that were acknowledged. With --from-store, it copies the checkpoint as it is.
     #[arg(long)]
     accept_missing_events: bool,
-    /// Takes over with another kind of topics, though unread or unpublished records stay behind.
-    #[arg(long, requires = "from_backup")]
+    /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
+    #[arg(long)]
     accept_missing_results: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
@@ -190,10 +190,7 @@ impl Init {
 
         let mut prepared =
             kafka::prepare(brokers, (application, &layout), checkpoint_store).await?;
-        // The records that `latest` passes over have not run, so they are not ours to delete.
-        if self.start != Some(Start::Latest) {
-            exported.bequeath_sources(&mut prepared.identity);
-        }
+        bequeath_sources(&exported.positions, self.start, &mut prepared.identity);
         let names = TopicNames::new(brokers, application, &layout);
         let is_as_before = |(partition, _): &(Partition, Position)| {
             let source = names.source(partition.stream);
@@ -236,7 +233,9 @@ impl Init {
         let mut genesis = Checkpoint::genesis(&identity.layout, starts);
         past.ledger.refuse_retries_in(&mut genesis);
         let settings = config.settings_after(past.ledger.settings.as_ref());
-        let replaces_embedded = past.ledger.is_given_up && !past.ledger.has_log_servers;
+        let is_given_up =
+            past.ledger.is_given_up || self.from_store.is_some() && self.accept_missing_events;
+        let replaces_embedded = is_given_up && !past.ledger.has_log_servers;
         if replaces_embedded || past.is_continued_by(identity.kafka.as_ref(), self.start) {
             let key_window = settings.idempotency_window();
             spawn_blocking(move || past.ledger.wait_out_retries(key_window)).await?;
@@ -259,7 +258,7 @@ impl Init {
              \"Starting over\" in docs/how-to/start-over.md says. To restore a backup or make a copy \
              without its later events, pass --accept-missing-events"
         );
-        Ok(())
+        past.ledger.check_nothing_is_unread(self.accept_missing_results)
     }
 
     /// An `init` may be repeated, also once its tables are gone. But one with other tables must not

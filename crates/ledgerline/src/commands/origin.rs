@@ -37,12 +37,19 @@ impl Past {
         self.ledger.is_final
             || self.ledger.has_log_servers && (self.positions.is_empty() || takes_sources)
     }
+}
 
-    /// Has a new ledger trim those of its sources that the old one trimmed. The old one no longer
-    /// uses them, as the new one has just claimed their results topics.
-    pub fn bequeath_sources(&self, heir: &mut KafkaIdentity) {
+/// Has a new ledger trim those of its sources that the old one trimmed. The old one no longer uses
+/// them, as the new one has just claimed their results topics.
+pub(super) fn bequeath_sources(
+    positions: &SourcePositions,
+    start: Option<Start>,
+    heir: &mut KafkaIdentity,
+) {
+    // The records that `latest` passes over have not run, so they are not ours to delete.
+    if start != Some(Start::Latest) {
         let is_kept = |old: &&TopicPositions| heir.topic_ids.get(&old.topic) == Some(&old.topic_id);
-        let inherited = self.positions.values().filter(is_kept).filter(|old| old.is_trimmed);
+        let inherited = positions.values().filter(is_kept).filter(|old| old.is_trimmed);
         heir.created_sources.extend(inherited.map(|old| old.topic.clone()));
     }
 }

@@ -50,7 +50,7 @@ pub enum Snapshot {
         #[arg(long = "final", conflicts_with_all = ["last_checkpoint", "accept_missing_events", "from_backup"])]
         is_final: bool,
         /// Goes on without Kafka, even if the order log has yet to be checked against the results there.
-        /// With --final, the results that Kafka lacks are never published.
+        /// With --final, it gives up the results that Kafka lacks, and the unread records of native topics.
         #[arg(long, conflicts_with = "from_backup")]
         accept_missing_results: bool,
     },
@@ -76,9 +76,18 @@ impl Snapshot {
                 check_is_of(&backup, config).await?;
             }
             let mut restore = Restore::find(&application, backup, moment).await?;
-            restore.replay(&config.map(|config| config.tuning).unwrap_or_default(), None).await?;
+            let tuning = config.map(|config| config.tuning).unwrap_or_default();
+            // If the moment is a checkpoint, the export is the first to read its rows.
+            let snapshot = loop {
+                restore.replay(&tuning, None).await?;
+                let store = restore.store().clone();
+                match snapshot::write(application.clone(), store, out, format).await {
+                    Ok(snapshot) => break snapshot,
+                    Err(error) => restore.fall_back(error).await?,
+                }
+            };
             println!("Restored {}.", restore.describe());
-            report(&snapshot::write(application, restore.store().clone(), out, format).await?, out);
+            report(&snapshot, out);
             return Ok(());
         }
         let config = config.context("pass --config")?;

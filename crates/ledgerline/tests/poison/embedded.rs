@@ -295,5 +295,23 @@ pub fn a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict() {
     site.reject(&name).unwrap();
     assert_eq!(site.bump(), 3);
     eventually("the backup has the verdict", || restores("1,3"));
+
+    // A restore that falls back from a later checkpoint needs the verdict too.
+    let said = site.run(&["snapshot", "export", "--out", "now"]).unwrap();
+    let epoch = said.split("as of epoch ").nth(1).unwrap().split(' ').next().unwrap();
+    let of_that_checkpoint = |folder: &str| {
+        let mut files = fs::read_dir(site.path(folder)).unwrap().map(|file| file.unwrap().path());
+        files.find(|file| {
+            let name = file.to_str().unwrap();
+            name.contains(&format!("{epoch:0>20}")) && name.ends_with(".json")
+        })
+    };
+    eventually("the backup has it", || of_that_checkpoint("backup/points"));
+    let list = || site.run(&["backup", "list", "--from", "backup"]).ok();
+    eventually("the log leads there", || {
+        list().filter(|said| said.matches("It has epochs").count() == 1)
+    });
     _ = (follower.kill(), follower.wait());
+    fs::remove_file(of_that_checkpoint("backup/indexes").unwrap()).unwrap();
+    restores("1,3").expect("it replays from the checkpoint before");
 }

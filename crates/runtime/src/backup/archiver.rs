@@ -1,6 +1,6 @@
 //! Has a replica [archive](ledgerline_backup::archive) what a backup lacks, before it trims its lanes.
 
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,15 +10,15 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_protocol::{Checkpoint, LaneId, Layout, ShardId};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backups, RETRY_AFTER, source};
+use super::{RETRY_AFTER, source};
 use crate::checkpoint::Retire;
 use crate::log::Log;
 
-/// The log grows meanwhile, so after this long it is trimmed anyway.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// The log grows meanwhile, so it is trimmed anyway once a later checkpoint has waited this long.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Archiver {
     pub config: Config,
@@ -26,18 +26,18 @@ pub(crate) struct Archiver {
     pub layout: Layout,
     pub shard: ShardId,
     pub store: CheckpointStore,
-    pub backups: Arc<Backups>,
     /// The checkpointer's tasks end a moment after the replica, and the log must not linger.
     pub log: Weak<Log>,
 }
 
 /// What the store may hold for backups.
-#[derive(Default)]
 struct Holds {
-    /// Pieces of this replica's lanes. It is unknown until there is a backup.
-    pieces: Option<bool>,
+    /// Pieces of this replica's lanes.
+    pieces: bool,
     /// Checkpoints at which the build changed.
     handovers: bool,
+    /// The last reports of the backups for which nothing more is archived.
+    given_up: Vec<Report>,
 }
 
 impl Archiver {
@@ -45,7 +45,7 @@ impl Archiver {
     pub fn start(self) -> Retire {
         let (wanted, mut wishes) = watch::channel(None::<Checkpoint>);
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let mut holds = Holds::default();
+            let mut holds = Holds { pieces: true, handovers: true, given_up: Vec::new() };
             while wishes.changed().await.is_ok() {
                 let Some(oldest_kept) = wishes.borrow_and_update().clone() else { continue };
                 let tries = async {
@@ -54,8 +54,15 @@ impl Archiver {
                         sleep(RETRY_AFTER).await;
                     }
                 };
-                if timeout(PATIENCE, tries).await.is_err() {
-                    tracing::warn!("a backup may get a gap, as archiving took too long");
+                // An outage of the store costs no patience, as no checkpoint is completed meanwhile.
+                let mut later = wishes.clone();
+                let patience = async {
+                    _ = later.changed().await;
+                    sleep(PATIENCE).await;
+                };
+                tokio::select! {
+                    () = tries => {}
+                    () = patience => tracing::warn!("a backup may get a gap, as archiving took too long"),
                 }
                 self.log.upgrade().inspect(|log| log.order.retire(&oldest_kept));
             }
@@ -73,33 +80,49 @@ impl Archiver {
             let retired = state.retired.iter().map(|it| (it.lane, it.log_offset));
             retired.chain([(state.lane, state.log_offset)])
         }));
-        // This node's clock alone must not give a backup up, so the log servers' time bounds it.
-        let times = oldest_kept.lanes.iter().map(|it| it.calendar).filter(|it| !it.is_unknown());
-        let now_ms = now_ms().min(times.map(|time| time.0).max().unwrap_or(u64::MAX));
-        let is_due = |all: &[Report]| {
-            ends.iter().any(|&(lane, end)| archive::is_due((all, now_ms), lane, end))
-        };
-        let (files, mut reports) = (&self.store.files(), self.backups.reports(&self.store).await?);
-        if is_due(&reports) {
-            let paths = Vec::from_iter(reports.iter().map(Report::path));
-            reports = Report::read(&self.store, &paths).await?;
+        // Any replica may trim, so each must know of a backup that has only just begun.
+        let (files, reports) = (&self.store.files(), &Report::all(&self.store).await?);
+        let is_due =
+            |report: &Report| ends.iter().any(|&(lane, end)| archive::is_due(report, lane, end));
+        holds.given_up.retain(|report| reports.contains(report));
+        let mut awaited = Vec::new();
+        for report in reports {
+            if holds.given_up.contains(report) {
+                continue;
+            }
+            match is_due(report) && self.has_lagged_too_long(report, oldest_kept).await? {
+                true => holds.given_up.push(report.clone()),
+                false => awaited.push(report.clone()),
+            }
         }
-        let reports = &reports;
-        if holds.pieces.unwrap_or(!reports.is_empty()) {
-            let sheds = Vec::from_iter(ends.iter().map(|it| archive::shed(files, reports, it.0)));
-            holds.pieces = Some(try_join_all(sheds).await?.contains(&true));
+        if holds.pieces {
+            let shed = |&(lane, _)| archive::shed(files, reports, lane);
+            holds.pieces =
+                try_join_all(Vec::from_iter(ends.iter().map(shed))).await?.contains(&true);
         }
         if self.shard == ShardId(0) && (holds.handovers || !reports.is_empty()) {
-            holds.handovers = archive::shed_handovers(&self.store, (reports, now_ms)).await?;
+            holds.handovers = archive::shed_handovers(&self.store, &awaited).await?;
         }
-        if is_due(reports) && !planted!("the-log-is-trimmed-unarchived") {
-            holds.pieces = Some(true);
+        if awaited.iter().any(is_due) && !planted!("the-log-is-trimmed-unarchived") {
+            holds.pieces = true;
             let log = source::open(&self.config, self.ledger, &self.store).await?;
             let lanes = self.layout.lanes;
-            let add =
-                |&(lane, end)| archive::add((&*log, files), (reports, now_ms), (lane, lanes), end);
+            let add = |&(lane, end)| archive::add((&*log, files), &awaited, (lane, lanes), end);
             try_join_all(Vec::from_iter(ends.iter().map(add))).await?;
         }
         Ok(())
+    }
+
+    /// It must have lagged for that long by this node's clock, by the ledger's calendar and in running
+    /// time, so that no wrong clock gives a backup up.
+    async fn has_lagged_too_long(&self, report: &Report, oldest_kept: &Checkpoint) -> Result<bool> {
+        let limit = Duration::from_secs(report.archive_seconds);
+        let newest = self.store.checkpoints().await?.pop().unwrap_or(oldest_kept.epoch);
+        let aged = self.store.complete_for(limit, newest).await?;
+        let times = oldest_kept.lanes.iter().map(|lane| lane.calendar);
+        let calendar_ms = times.filter(|time| !time.is_unknown()).map(|time| time.0).max();
+        let now_ms = now_ms().min(calendar_ms.unwrap_or(u64::MAX));
+        let lag = Duration::from_millis(now_ms.saturating_sub(report.current_to_ms));
+        Ok(lag >= limit && aged > Some(report.epoch))
     }
 }

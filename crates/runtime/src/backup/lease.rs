@@ -54,7 +54,11 @@ impl Terms {
     }
 
     /// Whether a fence of this backup would rely on these terms.
-    async fn are_of(&self, backup: &Backup) -> Result<bool> {
+    async fn are_of(&self, backup: &Backup, store: &CheckpointStore) -> Result<bool> {
+        // A copy that was made file by file has the token too, but would never show the original's fence.
+        if backup.fence().is_none() && backup.has_gone_back(store).await? {
+            return Ok(false);
+        }
         Ok(match *self == Terms::lost() {
             true => backup.lease().await?.is_some() || backup.has_lease_ended().await?,
             false => (backup.url(), backup.token()) == (&self.backup, self.token),
@@ -186,7 +190,7 @@ pub async fn end_lease(store: &CheckpointStore, backup: Option<&Backup>) -> Resu
     let Some(terms) = binding_terms(store, None).await? else { return Ok(()) };
     if let Some(backup) = backup {
         ensure!(
-            backup.ledger() == ledger && terms.are_of(backup).await?,
+            backup.ledger() == ledger && terms.are_of(backup, store).await?,
             "the ledger's lease is from the backup {}; name that one, and check its mount",
             terms.backup
         );
@@ -203,6 +207,10 @@ pub async fn grant_lease(
     asked: Option<Duration>,
 ) -> Result<Infallible> {
     let store = CheckpointStore::open(&config.checkpoints)?;
+    // The follower says why it waits.
+    while check_grantor_is_there(&store, location).await.is_err() {
+        sleep(RETRY_AFTER).await;
+    }
     let settled = loop {
         match settle(&store, location, asked).await {
             Ok(settled) => break settled,
@@ -258,7 +266,7 @@ pub(super) async fn check_grantor_is_there(
     let (terms, url) = (binding_terms(store, None).await?, location.url.trim_end_matches('/'));
     let Some(terms) = terms.filter(|terms| terms.backup == url) else { return Ok(()) };
     let backup = Backup::open(location).await.context(NotTheGrantor(url.into()))?;
-    ensure!(terms.are_of(&backup).await?, NotTheGrantor(url.into()));
+    ensure!(terms.are_of(&backup, store).await?, NotTheGrantor(url.into()));
     Ok(())
 }
 
@@ -278,7 +286,7 @@ async fn settle(
     let files = store.files();
     let mut binding = binding_terms(store, None).await?;
     if let Some(lost) = binding.take_if(|binding| *binding == Terms::lost()) {
-        ensure!(lost.are_of(&backup).await?, NotTheGrantor(terms.backup));
+        ensure!(lost.are_of(&backup, store).await?, NotTheGrantor(terms.backup));
     }
     let binding = Files::encode(binding.as_ref().unwrap_or(&terms));
     let found: Terms = files.decode(TERMS, &files.create(TERMS, binding).await?)?;

@@ -1,6 +1,7 @@
 //! A ledger's side of its [backups](ledgerline_backup): feeding one, watching them, and restoring.
 
 pub(crate) mod archiver;
+mod fence_watch;
 mod lease;
 pub(crate) mod log;
 mod positions;
@@ -22,6 +23,7 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::fence_watch::FenceWatch;
 pub use self::lease::{LeaseRequest, end_lease, grant_lease};
 pub use self::log::BackedUp;
 pub use self::positions::Positions;

@@ -113,13 +113,20 @@ impl Restore {
             // The replicas must end in order, so the first failure does not cut the other short.
             let (replayed, copied) = tokio::join!(self.replay_from_point(tuning), early);
             let Err(error) = copied.and(replayed) else { return Ok(()) };
-            if !error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) {
-                return Err(error);
-            }
-            let mut place = (&mut self.route, &mut self.step);
-            go_back(&mut place, of_backup(error))?;
-            self.scratch = Scratch::nearest(&self.application, &self.backup, place).await?;
+            self.fall_back(error).await?;
         }
+    }
+
+    /// Takes an error in reading the [store](Self::store). If that is a damaged file, the next
+    /// [`Restore::replay`] starts from an earlier checkpoint. Any other error is returned.
+    pub async fn fall_back(&mut self, error: anyhow::Error) -> Result<()> {
+        if !error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) {
+            return Err(error);
+        }
+        let mut place = (&mut self.route, &mut self.step);
+        go_back(&mut place, of_backup(error))?;
+        self.scratch = Scratch::nearest(&self.application, &self.backup, place).await?;
+        Ok(())
     }
 
     async fn replay_from_point(&self, tuning: &Tuning) -> Result<()> {

@@ -63,20 +63,45 @@ impl Restore {
         Ok(target.claim().await?)
     }
 
-    /// After [`Restore::replay`], says which records the ledger of `config` would not get, if any.
-    pub async fn records_left_behind(&self, config: &Config) -> Result<Option<&'static str>> {
+    /// Whether the original will serve and publish nothing more, as it is fenced or has ended.
+    pub async fn is_original_gone(&self) -> Result<bool> {
+        Ok(self.takes_over() || self.identity().await?.configuration.has_ended)
+    }
+
+    /// After [`Restore::replay`], refuses to replace the original by a ledger of `config` that would lack
+    /// records which consumers may still be waiting for.
+    pub async fn check_leaves_nothing_unread(&self, config: &Config) -> Result<()> {
+        let Some(loss) = self.records_left_behind(config).await? else { return Ok(()) };
+        let (store, manifest) = (self.store(), self.store().manifest(self.epoch()).await?);
+        // Whoever has posted an event has had its result, but nobody has had a timer's.
+        let was_answered =
+            |partition: &Partition| partition.is_posted() && !self.application.has_timers();
+        let is_harmless = !self.is_original_gone().await?
+            || config.kafka.is_some()
+                && store.kept_records(&manifest).await?.keys().all(was_answered)
+                && store.group_behind(&manifest).await?.is_none();
+        ensure!(
+            is_harmless,
+            "{loss}. No ledger was created. Restore to the same kind of topics, or pass \
+             --accept-missing-results"
+        );
+        Ok(())
+    }
+
+    /// Which records the ledger of `config` would not get, if any.
+    async fn records_left_behind(&self, config: &Config) -> Result<Option<&'static str>> {
         let (old, manifest) = (self.identity().await?, self.store().manifest(self.epoch()).await?);
-        let mut counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
         let loss = match (&old.kafka, &config.kafka) {
             (None, Some(_)) if !manifest.topics.is_empty() => {
                 "the records of native topics are not copied to an outside Kafka, so consumers will not \
                  find their unread results and outputs there"
             }
-            (Some(_), None) if !old.configuration.has_ended => {
+            (Some(_), None) if !self.backup.was_all_published_at(self.epoch()).await? => {
                 "results and outputs that were still unpublished are not copied to native topics"
             }
             _ => return Ok(None),
         };
+        let mut counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
         Ok(counts.any(|(_, count)| count > 0).then_some(loss))
     }
 
@@ -108,7 +133,7 @@ impl Restore {
         if let Some(starts) = starts {
             let mut oldest =
                 if republishes { store.oldest_results().await? } else { BTreeMap::new() };
-            if self.backup.were_outputs_published_at(self.epoch()).await? {
+            if self.backup.was_all_published_at(self.epoch()).await? {
                 oldest.retain(|partition, _| partition.output_id().is_none());
             }
             move_to_kafka(manifest, starts, &oldest)?;
@@ -218,7 +243,10 @@ pub async fn check_restored(
         let backup = Backup::open(location).await?;
         anyhow::Ok(match moment {
             _ if backup.ledger() != ancestry.parent => false,
-            Moment::Latest if backup.fence().is_some() => backup.is_heir(target).await?,
+            // A takeover that was interrupted leaves its token in the store, for any later ledger.
+            Moment::Latest if backup.fence().is_some() => {
+                ancestry.has_taken_over != Some(false) && backup.is_heir(target).await?
+            }
             Moment::Latest if is_restart => true,
             _ => backup.route_to(moment).await?.epoch == ancestry.epoch,
         })

@@ -87,7 +87,7 @@ impl Backups {
         build: Build,
     ) -> Result<()> {
         let claim = checkpoint.lanes[0].claim;
-        if !claim.is_first() && claim.build != build && !self.reports(store).await?.is_empty() {
+        if !claim.is_first() && claim.build != build && !Report::list(store).await?.is_empty() {
             store.keep_handover(checkpoint.epoch).await?;
         }
         Ok(())

@@ -94,7 +94,9 @@ impl Gateway {
         self.with_replica(|running| running.log.order.until_read()).await.ok()??.await;
         let (asker, report) = oneshot::channel();
         self.with_replica(|running| running.questions.try_send(asker)).await.ok()?.ok()?;
-        report.await.ok().filter(|report| report.caught_up).map(|report| report.begun)
+        let report = report.await.ok()?;
+        // Once the lease has lapsed, another ledger may have taken over, and have later records.
+        (report.caught_up && !self.backups.lease.has_lapsed()).then_some(report.begun)
     }
 
     async fn read_kafka(&self, wanted: PageWanted, current: u32) -> Result<OutputPage, Failure> {

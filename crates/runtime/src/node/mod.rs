@@ -37,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
+use crate::backup::FenceWatch;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
@@ -178,7 +179,7 @@ impl Node {
         };
         let (samples, store) = (&self.gateway.samples, &ledger.checkpoint_store);
         let outcome = tokio::select! {
-            outcome = self.run_replicas(&ledger, stopping) => outcome,
+            outcome = self.run_unless_replaced(&ledger, stopping) => outcome,
             never = samples.keep_in(store), if !self.only_replays => match never {},
             never = self.gateway.backups.watch(store), if !self.only_replays => match never {},
         };
@@ -194,6 +195,29 @@ impl Node {
             self.stand_down(&ledger),
         );
         outcome
+    }
+
+    async fn run_unless_replaced(
+        &self,
+        ledger: &Ledger,
+        stopping: &CancellationToken,
+    ) -> Result<()> {
+        let mut running = Box::pin(self.run_replicas(ledger, stopping));
+        if self.only_replays {
+            return running.await;
+        }
+        let (backups, store) = (&self.gateway.backups, &ledger.checkpoint_store);
+        let fences = FenceWatch::new(backups, ledger.id, (store, &self.config.checkpoints));
+        stopping.run_until_cancelled(fences.check_at_start()).await.transpose()?;
+        let replaced = tokio::select! {
+            outcome = &mut running => return outcome,
+            replaced = fences.until_replaced() => replaced,
+        };
+        // The answers stop first, as the ledger's store may be out of reach.
+        stopping.cancel();
+        self.gateway.close(Phase::Stopping);
+        _ = tokio::join!(running, timeout(SHUTDOWN_STEP, replaced.halt(store)));
+        Err(anyhow::Error::new(replaced).context("the ledger is halted"))
     }
 
     /// Spares a lane that resumes the wait for this node, for as long as it has no replica. If that

@@ -281,7 +281,6 @@ impl Node {
             layout: role.identity.layout.clone(),
             shard: role.id.shard,
             store: checkpoint_store.clone(),
-            backups: self.gateway.backups.clone(),
             log: Arc::downgrade(log),
         };
         let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());

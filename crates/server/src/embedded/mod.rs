@@ -47,6 +47,9 @@ pub struct Options {
     /// A folder with the starting tables, as CSV or Parquet. Only a new ledger reads it.
     #[arg(long, value_name = "TABLES")]
     pub from: Option<PathBuf>,
+    /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
+    #[arg(long)]
+    pub accept_missing_results: bool,
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
@@ -165,7 +168,7 @@ impl EmbeddedLedger {
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
         kafka_listener.map(|listener| node.serve_topics(listener)).transpose()?;
         if identity.is_none() {
-            let origin = (options.from.clone(), backup);
+            let origin = (options, backup);
             create(application, (folder, &config), checkpoint_store, origin).await?;
             config = Config::load(&folder.config_file())?;
             node.node.reread(config.clone());
@@ -220,8 +223,9 @@ async fn create(
     application: Arc<Application>,
     (home, config): (&Folder, &Config),
     checkpoint_store: CheckpointStore,
-    (from, backup): (Option<PathBuf>, Option<(CheckpointsConfig, Moment)>),
+    (options, backup): (&Options, Option<(CheckpointsConfig, Moment)>),
 ) -> Result<()> {
+    let (from, accepts_loss) = (options.from.clone(), options.accept_missing_results);
     let folder = &config.nodes[0].dir;
     let order_log = folder.join(ORDER_LOG_FOLDER);
     ensure!(
@@ -243,6 +247,7 @@ async fn create(
     }
     let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
     let origin = export.and_then(|export| export.origin);
+    origin.iter().try_for_each(|old| old.check_nothing_is_unread(accepts_loss))?;
     let version = origin.map_or(&application, |old| old.version_in(&application)).clone();
     let mut identity = Identity::draw(&version, config, None);
     if backup.is_none() {
@@ -254,7 +259,7 @@ async fn create(
     match backup {
         Some(backup) => {
             let place = (home, config, &checkpoint_store);
-            Box::pin(restore(application, place, identity.ledger, backup)).await?
+            Box::pin(restore(application, place, identity.ledger, backup, accepts_loss)).await?
         }
         None => import(version, (home, config), &checkpoint_store, &identity, from).await?,
     }
@@ -268,11 +273,15 @@ async fn restore(
     (folder, config, target): (&Folder, &Config, &CheckpointStore),
     ledger: u64,
     (location, moment): (CheckpointsConfig, Moment),
+    accepts_missing_results: bool,
 ) -> Result<()> {
     let mut restore = Restore::find(&application, Backup::open(&location).await?, moment).await?;
     let layout = restore.layout(config).await?;
     restore.claim(target).await?;
     restore.replay(&config.tuning, Some(target)).await?;
+    if !accepts_missing_results {
+        restore.check_leaves_nothing_unread(config).await?;
+    }
     // A later `layout apply` would take away whatever the file leaves out.
     folder.update_config(&restore.complete(&folder.written_config()?, &layout).await?)?;
     restore.create_ledger((config, target), ledger, None).await?;

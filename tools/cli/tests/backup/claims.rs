@@ -41,11 +41,15 @@ fn fence_time(site: &Site) -> Timestamp {
     time_in(&said, "It may lack")
 }
 
-fn fast_follower(site: &Site, config: &str) -> Process {
+pub fn an_hour_ahead(site: &Site) -> Command {
     let mut program = Command::new(LEDGERLINE);
     program.env("LD_PRELOAD", build_preload_library(&site.path("clock.c"), AN_HOUR_AHEAD).unwrap());
+    program
+}
+
+fn fast_follower(site: &Site, config: &str) -> Process {
     let words = format!("backup follow --config {config} --to backup");
-    let follower = site.start_as(program, "follower", &words);
+    let follower = site.start_as(an_hour_ahead(site), "follower", &words);
     site.await_epoch("backup", 0);
     let began = now();
     eventually("the backup is current", || (listed_end(site) > began).then_some(()));

@@ -174,3 +174,25 @@ fn without_the_backup_a_takeover_restarts_but_a_drill_does_not_pass_for_one() {
     site.serve("drill", "").stop();
     site.serve("heir", "--from-backup backup").stop();
 }
+
+#[test]
+fn whoever_finishes_a_restore_deletes_the_segments_of_an_interrupted_one() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let last = small_backup(&site, &traffic);
+    let _new = crate::regions::Region::new(&site, "new", site.next_ports());
+    let config = ledgerline_config::Config::load(&site.path("new.toml")).unwrap();
+    let target = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
+    let stray = format!("topics/records/{:020}-{:020}-{:016x}.segment", last + 1_000_000, 1, 1);
+    let leave_stray =
+        || ledgerline_checkpoints::block_on(target.files().put(&stray, "later".into()));
+    ledgerline_checkpoints::block_on(target.claim()).unwrap();
+    leave_stray().unwrap();
+    let init = "init --config new.toml --from-backup backup";
+    site.succeeds(init);
+
+    // This is what a command leaves that dies just after it has written the identity.
+    leave_stray().unwrap();
+    fs::remove_dir_all(site.path("new/store/manifests")).unwrap();
+    site.succeeds(init);
+    assert!(!site.path("new/store").join(&stray).exists());
+}

@@ -120,7 +120,7 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
 
     let (before, mut kills) = (files_in(&site.path("backup")), 0);
     let is_created = || !files_in(&site.path("new/checkpoints/manifests")).is_empty();
-    let mut goal = 1;
+    let (mut goal, mut ever_written) = (1, BTreeSet::new());
     while !is_created() {
         // Each try begins by deleting files, so it is killed once it has had one more than the last.
         let (leftovers, mut written) = (files_in(&site.path("tmp")), BTreeSet::new());
@@ -131,7 +131,9 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
             written.extend(files.filter(|file| !leftovers.contains(file)));
         }
         drop(restoring);
-        (goal, kills) = (goal + 1, kills + 1);
+        // An earlier try's files count towards the goal, so this one may have written none.
+        (goal, kills) = (goal + 1, kills + u32::from(!written.is_subset(&ever_written)));
+        ever_written.extend(written);
         if site.path("new/loading").exists() && !site.path("new/checkpoints/ledger.json").exists() {
             site.refuses(&Site::serve_words("new", ""), "was interrupted");
         }

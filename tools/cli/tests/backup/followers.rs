@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::site::{LEDGERLINE, Process, SMALL, Site, assert_holds, eventually, files_in};
 use crate::traffic::Traffic;
 
-fn small_cluster() -> (Site, Traffic, String) {
+pub fn small_cluster() -> (Site, Traffic, String) {
     let site = Site::new();
     let shape = "--brokers 0 --no-s3 --replicas 1 --lanes 2 --log-servers 1";
     site.up("old", &format!("{shape} --from tables {SMALL}"));
@@ -18,7 +18,7 @@ fn small_cluster() -> (Site, Traffic, String) {
 }
 
 /// Returns once every node knows of the backup.
-fn known_follower(site: &Site, traffic: &Traffic, flags: &str) -> Process {
+pub fn known_follower(site: &Site, traffic: &Traffic, flags: &str) -> Process {
     let follower = site.start_follower("old", flags);
     site.await_epoch("backup", 0);
     for node in site.config("old").nodes {
@@ -29,7 +29,7 @@ fn known_follower(site: &Site, traffic: &Traffic, flags: &str) -> Process {
 }
 
 /// Returns once the log servers have dropped the records that there were before the call.
-fn outrun_the_log(site: &Site, traffic: &Traffic, url: &str) {
+pub fn outrun_the_log(site: &Site, traffic: &Traffic, url: &str) {
     let config = site.config("old");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let store = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
@@ -43,6 +43,22 @@ fn outrun_the_log(site: &Site, traffic: &Traffic, url: &str) {
             let client = config.log_client(store.identity_in(0).await.unwrap().ledger).unwrap();
             client.read(0, lane.log_offset).next().await.err()
         })
+    });
+}
+
+/// The same for an embedded ledger, which drops only whole files.
+pub fn outrun_the_embedded_log(site: &Site, traffic: &Traffic, ledger: &str) {
+    let (oldest, url) =
+        (files_in(&site.path(ledger).join("order-log")).remove(0), site.url(ledger));
+    let large = String::from_iter(
+        (0..56_000u64).map(|n| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+    );
+    eventually("the log is trimmed", || {
+        let request =
+            reqwest::blocking::Client::new().post(format!("{url}/v1/streams/transfers/batch"));
+        request.body(format!("{{\"memo\":\"{large}\"}}\n").repeat(8)).send().ok()?;
+        traffic.checkpoint(&url);
+        (!oldest.exists()).then_some(())
     });
 }
 
@@ -149,11 +165,7 @@ fn a_backup_keeps_its_epochs_when_the_ledger_is_put_back_from_an_older_copy_of_i
         let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
         traffic.send(&site.url("old"), 10);
         ledger.stop();
-        let copied = std::process::Command::new("cp")
-            .arg("-r")
-            .args(["old", "copy"].map(|it| site.path(it)))
-            .status();
-        assert!(copied.unwrap().success());
+        site.copy("old", "copy");
         let (ledger, forgotten) = (site.serve("old", ""), Traffic::new());
         // Its first ten requests are retries.
         site.await_epoch("backup", forgotten.send(&site.url("old"), 30));
@@ -177,17 +189,7 @@ fn a_backup_keeps_its_epochs_when_the_ledger_is_put_back_from_an_older_copy_of_i
         assert_eq!(export, traffic.serial_run(export.0));
 
         // The objection outlasts the records that have caused it.
-        let (oldest, url) = (files_in(&site.path("copy/order-log")).remove(0), site.url("copy"));
-        let large = String::from_iter(
-            (0..56_000u64).map(|n| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
-        );
-        eventually("the log is trimmed", || {
-            let request =
-                reqwest::blocking::Client::new().post(format!("{url}/v1/streams/transfers/batch"));
-            request.body(format!("{{\"memo\":\"{large}\"}}\n").repeat(8)).send().ok()?;
-            traffic.checkpoint(&url);
-            (!oldest.exists()).then_some(())
-        });
+        outrun_the_embedded_log(&site, &traffic, "copy");
         let _later = site.start("later", "backup follow --config copy/ledgerline.toml --to backup");
         eventually("it still objects", || {
             assert_eq!(site.spans("backup"), spans);

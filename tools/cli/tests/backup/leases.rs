@@ -7,7 +7,7 @@ use reqwest::blocking::Client;
 use rustix::process::Signal;
 
 use crate::regions::{NO_LEASE, PRODUCED, Region};
-use crate::site::{Process, Site, assert_holds, eventually};
+use crate::site::{Process, Site, assert_holds, eventually, json};
 use crate::traffic::{Traffic, event};
 
 fn leasing_follower(site: &Site, config: &str) -> Process {
@@ -58,7 +58,12 @@ fn a_location_that_does_not_show_the_backup_renews_no_lease() {
     drop(site.follow("old", "twin"));
     let follower = leasing_follower(&site, config);
     await_lease(&site);
-    site.await_epoch("backup", traffic.send(&url, 3));
+    follower.stop();
+    site.copy("backup", "older");
+    let (follower, epoch) = (leasing_follower(&site, config), traffic.send(&url, 3));
+    let reported =
+        || json(&traffic.get(&format!("{url}/v1/status")))["backups"][0]["epoch"].as_u64();
+    eventually("the backup has reported that", || reported().filter(|reported| *reported >= epoch));
     let mount = |name: &str, away: &str| {
         _ = fs::rename(site.path("backup"), site.path(away));
         fs::rename(site.path(name), site.path("backup")).unwrap();
@@ -68,7 +73,7 @@ fn a_location_that_does_not_show_the_backup_renews_no_lease() {
     await_lapse(&traffic, &url);
     drop(follower);
     fs::create_dir(site.path("empty")).unwrap();
-    for stand_in in ["empty", "twin"] {
+    for stand_in in ["empty", "older", "twin"] {
         mount(stand_in, &format!("before-{stand_in}"));
         fs::remove_file(site.path("follower.log")).unwrap();
         let _follower = leasing_follower(&site, config);
@@ -81,4 +86,19 @@ fn a_location_that_does_not_show_the_backup_renews_no_lease() {
     let _follower = leasing_follower(&site, config);
     site.await_epoch("backup", traffic.send(&url, 3));
     assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+}
+
+#[test]
+fn an_idle_ledger_whose_lease_has_lapsed_does_not_say_that_an_output_has_no_more_records() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let _ledger = site.serve("old", "--from tables --change-feed wallets");
+    let (url, follower) = (site.url("old"), leasing_follower(&site, "old/ledgerline.toml"));
+    await_lease(&site);
+    traffic.checkpoint(&url);
+    let page =
+        || json(&traffic.get(&format!("{url}/v1/outputs/wallets.changes/partitions/0/records")));
+    eventually("it gives a page", || page()["records"].as_array().map(drop));
+    drop(follower);
+    await_lapse(&traffic, &url);
+    assert!(page()["records"].is_null());
 }

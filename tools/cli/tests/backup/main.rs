@@ -1,5 +1,6 @@
 //! Backups of real ledgers, which are then destroyed.
 
+mod archives;
 mod claims;
 mod damage;
 mod disasters;
@@ -7,7 +8,10 @@ mod feeds;
 mod followers;
 mod inheritance;
 mod leases;
+mod moves;
 mod regions;
+mod repairs;
+mod returns;
 mod settings;
 mod site;
 mod topics;

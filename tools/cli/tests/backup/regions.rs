@@ -303,11 +303,14 @@ fn a_ledger_that_was_resized_after_the_fence_lists_its_events_and_stops_when_it_
     site.await_epoch("backup", traffic.send(&url, 10));
     eventually("the nodes know of it", || site.status("old").contains("/backup").then_some(()));
     drop(follower);
-    site.succeeds(&commands::<3>("Failing over")[0]);
+    // The nodes are cut off from the backup meanwhile.
+    site.rename("backup", "far");
+    site.succeeds(&commands::<3>("Failing over")[0].replace("--from backup", "--from far"));
     traffic.during(&url, || {
         site.succeeds("local resize --dir old --shards 3 --lanes 5");
         traffic.await_more(50);
     });
+    site.rename("far", "backup");
     let lost = site.succeeds("backup lost-events --config old/ledgerline.toml --from backup");
     let last = *site.spans("backup").last().unwrap().end();
     assert_eq!(lost_values(&lost), traffic.answered_after(last));

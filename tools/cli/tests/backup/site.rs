@@ -19,6 +19,7 @@ use crate::traffic::{Balances, STARTING_BALANCE, WALLETS};
 pub const PATIENCE: Duration = Duration::from_secs(240);
 /// Small nodes that save often, so that they soon merge, collect and trim.
 pub const SMALL: &str = "--tune memory_mib=1024 --tune checkpoint_interval_ms=300";
+pub const FENCE: &str = "backup fence --from backup --accept-data-loss --old-ledger-stopped";
 pub const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const PORTS_PER_LEDGER: u16 = 32;
 
@@ -100,6 +101,15 @@ impl Site {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    pub fn copy(&self, from: &str, to: &str) {
+        let copied = Command::new("cp").arg("-r").args([self.path(from), self.path(to)]).status();
+        assert!(copied.unwrap().success());
+    }
+
+    pub fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.path(from), self.path(to)).unwrap();
+    }
+
     pub fn config(&self, ledger: &str) -> Config {
         Config::load(&self.path(ledger).join("ledgerline.toml")).unwrap()
     }
@@ -174,6 +184,19 @@ impl Site {
             self.status(ledger).contains("Every node is ready").then_some(())
         });
         process
+    }
+
+    /// As [`Self::refuses`] for `serve`, which would not end if it were not refused.
+    #[track_caller]
+    pub fn refuses_to_serve(&self, ledger: &str, flags: &str, reason: &str) {
+        _ = fs::remove_file(self.path("refused.log"));
+        let mut process = self.start("refused", &Site::serve_words(ledger, flags));
+        let exit = eventually("it is refused", || {
+            assert!(!self.status(ledger).contains("Every node is ready"), "{ledger} serves");
+            process.0.try_wait().unwrap()
+        });
+        assert!(!exit.success());
+        assert_holds(&self.read("refused.log"), reason);
     }
 
     pub fn serve_words(ledger: &str, flags: &str) -> String {

@@ -32,7 +32,7 @@ pub fn produce(producer: &BaseProducer, numbers: std::ops::Range<usize>) {
     }
 }
 
-fn consumer(brokers: &str) -> BaseConsumer {
+pub fn consumer(brokers: &str) -> BaseConsumer {
     settings(brokers)
         .set("group.id", "readers")
         .set("enable.auto.commit", "false")

@@ -41,6 +41,9 @@ pub struct Up {
     from: Option<PathBuf>,
     #[command(flatten)]
     backup: FromBackup,
+    /// Replaces a ledger, though unread or unpublished records of its topics stay behind
+    #[arg(long)]
+    accept_missing_results: bool,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     change_feed: Vec<String>,
@@ -199,6 +202,7 @@ impl Up {
             init.arg("--from").arg(tables).arg("--accept-missing-events");
         }
         self.backup.pass_to(&mut init);
+        init.args(self.accept_missing_results.then_some("--accept-missing-results"));
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

@@ -1,0 +1,184 @@
+//! Moves and fresh starts leave no record behind, unless a flag says so.
+
+use rdkafka::consumer::{CommitMode, Consumer};
+use rdkafka::producer::{BaseRecord, Producer};
+use rdkafka::{Offset, TopicPartitionList};
+
+use crate::inheritance::write_file;
+use crate::regions::Region;
+use crate::site::{FENCE, PATIENCE, Site, assert_holds, eventually, json};
+use crate::topics::{RESULTS, at, consume, consumer, last_epoch, produce, producer};
+use crate::traffic::{Traffic, event};
+
+const END: &str = "snapshot export --config old/ledgerline.toml --final --out export";
+const FLAG: &str = "--accept-missing-results";
+const ON_KAFKA: &str = "--brokers 1 --no-s3 --shards 1 --replicas 1 --log-servers 1 \
+    --tune memory_mib=1024 --tune checkpoint_interval_ms=600000";
+
+fn native_brokers(site: &Site, ledger: &str) -> String {
+    site.config(ledger).nodes[0].kafka.clone().unwrap()
+}
+
+fn commit(brokers: &str, offsets: &TopicPartitionList) {
+    eventually("it is committed", || consumer(brokers).commit(offsets, CommitMode::Sync).ok());
+}
+
+#[test]
+fn a_group_is_behind_in_a_partition_for_which_it_has_committed_nothing() {
+    let site = Site::new();
+    let (_old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
+    let (producer, value) = (producer(&brokers), event(1));
+    producer.send(BaseRecord::<(), _>::to("transfers").partition(1).payload(&value)).unwrap();
+    producer.flush(PATIENCE).unwrap();
+    produce(&producer, 0..1);
+    let mut offsets = at(RESULTS, Offset::Offset(1));
+    commit(&brokers, &offsets);
+    site.refuses(END, "`readers` has unread records");
+
+    offsets.add_partition_offset(RESULTS, 1, Offset::Offset(1)).unwrap();
+    commit(&brokers, &offsets);
+    assert!(!site.succeeds(END).contains("unread"));
+    site.serve("new", "--from export").stop();
+}
+
+#[test]
+fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_with_a_flag() {
+    let site = Site::new();
+    let (old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
+    drop(site.follow("old", "abandoned"));
+    produce(&producer(&brokers), 0..3);
+    commit(&brokers, &at(RESULTS, Offset::Offset(2)));
+    drop(old);
+    assert_holds(&site.succeeds(END), "`readers` has unread records");
+
+    site.refuses_to_serve("fresh", "--from export", FLAG);
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    site.refuses("init --config cluster.toml --from export", FLAG);
+    site.refuses("init --config cluster.toml --from-store old/ledgerline.toml", FLAG);
+    site.succeeds(&format!("init --config cluster.toml --from export {FLAG}"));
+    site.serve("fresh", &format!("--from export {FLAG}")).stop();
+
+    let _follower = site.follow("old", "backup");
+    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    let _moved = site.serve("moved", "--from-backup backup");
+    assert_eq!(consume(&native_brokers(&site, "moved"), RESULTS, 3)[2].0, 2);
+}
+
+#[test]
+fn a_cluster_that_copies_the_store_of_a_lost_embedded_ledger_waits_out_its_retries() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 1);
+    traffic.checkpoint(&site.url("old"));
+    drop(old);
+    let _new = Region::new(&site, "new", site.next_ports());
+    std::fs::write(site.path("new.toml"), site.read("new.toml").replace("= 3600", "= 1")).unwrap();
+    let init = "init --config new.toml --from-store old/checkpoints --accept-missing-events";
+    assert_holds(&site.succeeds(init), "so that no retry runs again");
+}
+
+#[test]
+fn a_failover_from_native_topics_to_kafka_needs_the_flag_and_can_be_backed_up_at_once() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 1\ncheckpoint_interval_ms = 600000");
+    let (old, url) = (site.serve("old", "--from tables"), site.url("old"));
+    let store = ledgerline_checkpoints::CheckpointStore::open(&site.config("old").checkpoints);
+    let store = store.unwrap();
+    traffic.send(&url, 1);
+    let first = traffic.checkpoint(&url);
+    // More checkpoints would have the first one's part merged.
+    eventually("its key is forgotten", || {
+        for _ in 0..40 {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            traffic.send(&url, 1);
+        }
+        traffic.checkpoint(&url);
+        let newest = ledgerline_checkpoints::block_on(store.newest_manifest()).unwrap();
+        newest.checkpoint.lanes[0]
+            .keys
+            .oldest_epoch()
+            .is_none_or(|oldest| oldest.0 > first)
+            .then_some(())
+    });
+    let (follower, brokers) = (site.follow("old", "backup"), native_brokers(&site, "old"));
+    produce(&producer(&brokers), 1000..1001);
+    site.await_epoch("backup", last_epoch(&consume(&brokers, RESULTS, 1)));
+    drop((old, follower));
+    site.succeeds(FENCE);
+
+    let (flags, port) = (format!("{ON_KAFKA} --from-backup backup"), site.next_ports());
+    site.refuses(&format!("local up --dir new --port-base {port} {flags}"), FLAG);
+    site.up("new", &format!("{flags} {FLAG}"));
+    let _follower = site.start_follower("new", "--to second");
+    eventually("the new backup has a moment", || {
+        assert!(!site.read("follower.log").contains("is missing"));
+        site.spans("second").pop()
+    });
+}
+
+#[test]
+fn a_move_from_kafka_needs_the_flag_unless_all_was_published_and_its_offsets_go_on() {
+    let site = Site::new();
+    site.up("old", &format!("{ON_KAFKA} --from tables"));
+    let brokers = site.config("old").kafka.unwrap().brokers.join(",");
+    let (_follower, early) = (site.follow("old", "backup"), site.follow("old", "early"));
+    // A transaction's marker takes an offset, and gets no result.
+    let mut settings = crate::topics::settings(&brokers);
+    let writer: rdkafka::producer::BaseProducer =
+        settings.set("transactional.id", "writer").create().unwrap();
+    writer.init_transactions(PATIENCE).unwrap();
+    for number in 0..2 {
+        writer.begin_transaction().unwrap();
+        produce(&writer, number..number + 1);
+        writer.commit_transaction(PATIENCE).unwrap();
+    }
+    assert_eq!(json(&consume(&brokers, RESULTS, 2)[1].1)["offset"], 2);
+
+    site.succeeds(&format!("{END} {FLAG}"));
+    eventually("the backup is fenced", || site.run("backup fence --from early").ok());
+    drop(early);
+    site.refuses_to_serve("hasty", "--from-backup early", FLAG);
+    site.serve("hasty", &format!("--from-backup early {FLAG}")).stop();
+
+    site.succeeds(END);
+    eventually("the follower knows", || {
+        site.path("backup/all-published.json").exists().then_some(())
+    });
+    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    let (_new, brokers) = (site.serve("new", "--from-backup backup"), native_brokers(&site, "new"));
+    produce(&producer(&brokers), 2..3);
+    assert!(consume(&brokers, RESULTS, 1)[0].0 > 2);
+}
+
+#[test]
+fn a_ledger_that_takes_over_its_originals_sources_trims_them() {
+    let site = Site::new();
+    site.up("old", &format!("{ON_KAFKA} --from tables"));
+    let _follower = site.follow("old", "backup");
+    site.succeeds(END);
+    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    let kafka_of = |file: &str| {
+        let config = ledgerline_config::Config::load(&site.path(file)).unwrap();
+        let store = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
+        ledgerline_checkpoints::block_on(store.current_identity()).unwrap().kafka.unwrap()
+    };
+    let (old, section) = (kafka_of("old/ledgerline.toml"), site.config("old").kafka.unwrap());
+    let written = old.topic_ids.keys().filter(|topic| !old.created_sources.contains(*topic));
+    let written = Vec::from_iter(written.map(String::as_str));
+    let admin: rdkafka::admin::AdminClient<_> =
+        crate::topics::settings(&section.brokers.join(",")).create().unwrap();
+    let options = rdkafka::admin::AdminOptions::new().operation_timeout(Some(PATIENCE));
+    futures::executor::block_on(admin.delete_topics(&written, &options)).unwrap();
+
+    let _new = Region::new(&site, "new", site.next_ports());
+    let file = site.read("new.toml").replace("kafka = ", "# ");
+    let file = format!("{file}[kafka]\n{}", toml::to_string(&section).unwrap());
+    std::fs::write(site.path("new.toml"), file).unwrap();
+    let init = "init --config new.toml --from-backup backup --start export";
+    eventually("the old topics are gone", || {
+        site.run(init).inspect_err(|said| eprintln!("{said}")).ok()
+    });
+    assert!(old.created_sources.contains("transfers"));
+    assert_eq!(kafka_of("new.toml").created_sources, old.created_sources);
+}

@@ -127,15 +127,16 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 
 #[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
-    // With `--change-lanes`, seed 44 is the expected failure `new_backup_gets_a_gap`.
-    for (seeds, mode) in [("0..50", "--pages"), ("0..50", "--native"), ("0..44", "--change-lanes")]
-    {
+    for mode in ["--pages", "--native", "--change-lanes"] {
         // Only about one seed in three has a follower overtaken, and every change draws them anew.
-        let text = simulate(&[seeds, "--backup", mode]);
+        let text = simulate(&["0..50", "--backup", mode]);
         expect_paths(&text, &["moments restored", "followers killed"], 13);
-        expect_paths(&text, &["followers overtaken"], 5);
+        expect_paths(
+            &text,
+            &["followers overtaken", "leases waited out", "returns after a fence"],
+            5,
+        );
     }
-    simulate(&["45..50", "--backup", "--change-lanes"]);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use super::scenario::{Scenario, Shape};
 use super::story::{reach, say};
 use super::{World, after, world};
 
-const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
+pub const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
 const OTHER_REGION: MachineId = MOST_MACHINES - 3;
 /// The name of each process that restores.
 pub const RESTORER: &str = "restore";
@@ -40,7 +40,7 @@ pub struct Followers {
 }
 
 /// Runs a command as a process of its own. It holds the outcome once it has ended.
-fn command<T: 'static>(
+pub fn command<T: 'static>(
     world: &World,
     (name, machine): (&'static str, MachineId),
     main: impl AsyncFnOnce() -> Result<T> + 'static,
@@ -61,7 +61,7 @@ fn command<T: 'static>(
     (id, outcome)
 }
 
-async fn in_other_region<T: 'static>(main: impl AsyncFnOnce() -> Result<T> + 'static) -> T {
+pub async fn in_other_region<T: 'static>(main: impl AsyncFnOnce() -> Result<T> + 'static) -> T {
     let (_, outcome) = world(|world| command(world, (RESTORER, OTHER_REGION), main));
     loop {
         sleep(millis(50)).await;

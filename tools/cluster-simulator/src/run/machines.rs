@@ -285,6 +285,12 @@ impl World {
             Ok(()) if process.is_asked_to_end || may_retire => {}
             Ok(()) => self.fail(Promise::Progress, format!("{} ended unasked", role.name())),
             Err(_) if self.scenario.flaw.is_some() => machine.has_halted = true,
+            Err(error)
+                if error.contains(super::failover::REPLACED)
+                    && self.bucket.backup.contains_key("fence-begun.json") =>
+            {
+                machine.has_halted = true
+            }
             Err(error) if NO_ROOM.iter().any(|it| error.contains(it)) && !waits_for_room => {
                 self.note("stops for want of space")
             }

@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod clients;
 mod disks;
+mod failover;
 mod faults;
 mod kafka;
 mod liveness;

@@ -69,6 +69,9 @@ pub async fn tell() {
     finish(scenario).await;
     world(|world| world.check_foundings());
     audit::check(scenario).await;
+    if scenario.has_backup {
+        super::failover::expect_one_ledger_to_answer(scenario).await;
+    }
 }
 
 pub fn say(line: &str) {

@@ -2,12 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::time::{ClockId, clock_gettime};
-
 #[cfg(target_os = "linux")]
-const SINCE_BOOT: ClockId = ClockId::Boottime;
+const SINCE_BOOT: libc::clockid_t = libc::CLOCK_BOOTTIME;
 #[cfg(not(target_os = "linux"))]
-const SINCE_BOOT: ClockId = ClockId::Monotonic;
+const SINCE_BOOT: libc::clockid_t = libc::CLOCK_MONOTONIC;
 /// Smaller differences come from reading one clock after the other, and must not add up.
 const LEAST_LEAP: Duration = Duration::from_millis(500);
 
@@ -25,9 +23,14 @@ struct Readings {
 }
 
 impl Readings {
+    /// It asks the C library, which rustix would bypass, so that the cluster simulator's clock counts.
+    #[expect(unsafe_code)]
     fn now() -> Readings {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: The call writes only to `time`, which outlives it.
+        assert_eq!(unsafe { libc::clock_gettime(SINCE_BOOT, &mut time) }, 0, "the clock exists");
         Readings {
-            since_boot: clock_gettime(SINCE_BOOT).try_into().expect("it is never negative"),
+            since_boot: Duration::new(time.tv_sec as u64, time.tv_nsec as u32),
             wall: UNIX_EPOCH.elapsed().unwrap_or_default(),
         }
     }

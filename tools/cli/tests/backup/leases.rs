@@ -61,9 +61,13 @@ fn a_location_that_does_not_show_the_backup_renews_no_lease() {
     follower.stop();
     site.copy("backup", "older");
     let (follower, epoch) = (leasing_follower(&site, config), traffic.send(&url, 3));
-    let reported =
-        || json(&traffic.get(&format!("{url}/v1/status")))["backups"][0]["epoch"].as_u64();
-    eventually("the backup has reported that", || reported().filter(|reported| *reported >= epoch));
+    eventually("the backup has reported that", || {
+        let status = json(&traffic.get(&format!("{url}/v1/status")));
+        status["backups"]
+            .as_array()?
+            .iter()
+            .position(|backup| backup["epoch"].as_u64() >= Some(epoch))
+    });
     let mount = |name: &str, away: &str| {
         _ = fs::rename(site.path("backup"), site.path(away));
         fs::rename(site.path(name), site.path("backup")).unwrap();

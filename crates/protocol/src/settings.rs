@@ -25,7 +25,8 @@ pub struct Settings {
     pub batch_bytes: usize,
     /// About the most keys that a batch declares, judged from the batches before it.
     pub batch_keys: usize,
-    /// About the most bytes of rows and outcomes that a batch comes to, judged likewise.
+    /// About the most bytes of rows and outcomes that a batch comes to, judged likewise. If a batch
+    /// has more of anything all the same, that is spilled.
     pub batch_work_bytes: usize,
     /// Payloads that come before they are needed are dropped, and asked for later, while this many
     /// bytes of them wait. Batches of later epochs likewise wait to be declared.
@@ -39,6 +40,8 @@ pub struct Settings {
     pub read_buffer_bytes: usize,
     /// A lane takes no more posted requests while those that wait take this much.
     pub post_buffer_bytes: usize,
+    /// A lane takes no new producer of native topics while those that it remembers take this much.
+    pub producers_bytes: usize,
     /// The least time for which a lane remembers a client's key, from when it orders the request.
     pub key_window: Duration,
     /// How much longer it keeps any key, for copies that are still on their way to it. Very slow
@@ -104,6 +107,7 @@ impl Default for Settings {
             lane_buffer_bytes: 256 << 20,
             read_buffer_bytes: 32 << 20,
             post_buffer_bytes: 32 << 20,
+            producers_bytes: 1 << 30,
             key_window: Duration::from_secs(135),
             key_grace: Duration::from_secs(30),
             most_traces: u32::from(SLOTS) * TRACES_PER_SLOT as u32,

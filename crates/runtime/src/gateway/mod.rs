@@ -5,6 +5,7 @@
 
 mod allowance;
 mod clocks;
+mod leaving;
 mod listening;
 mod outputs;
 mod posting;
@@ -48,7 +49,9 @@ use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
 use crate::samples::Samples;
-use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
+use crate::status::{
+    DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall, topic_offsets,
+};
 use crate::topics::{Logs, Producers};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -379,24 +382,6 @@ impl Gateway {
         )))
     }
 
-    /// Waits for a checkpoint of the epochs that are done here, so that the next start need not run
-    /// them again, perhaps with another build. A node that lags or is stalled does not wait.
-    pub(crate) async fn checkpoint_what_is_done(&self) {
-        let Status { phase: Phase::Serving, engine: Some(report), problems, .. } =
-            self.status().await
-        else {
-            return;
-        };
-        let mut newest = self.newest_complete.subscribe();
-        while problems.is_empty() && *newest.borrow_and_update() < report.done {
-            let want = |running: &Running| running.inputs.send(Input::WantCheckpoint(report.done));
-            if self.with_replica(want).await.is_err() {
-                return;
-            }
-            let _ = timeout(WANT_CHECKPOINT_INTERVAL, newest.changed()).await;
-        }
-    }
-
     /// Returns once the ledger waits because no build runs in every shard.
     pub(crate) async fn until_rollout_is_awaited(&self) {
         while !self.status().await.engine.is_some_and(|report| report.awaits_rollout) {
@@ -427,7 +412,8 @@ impl Gateway {
         status.admission = self.window.report();
         if let Some(broker) = self.broker.get().and_then(Weak::upgrade) {
             status.listener = Some(broker.usage().into());
-            status.topic_ends = crate::status::topic_ends(broker.ledger());
+            status.topic_ends = topic_offsets(broker.ledger(), |extent| extent.end);
+            status.topic_starts = topic_offsets(broker.ledger(), |extent| extent.start);
         }
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());

@@ -21,3 +21,6 @@ holds all events for the checkpoint of its stop.
 
 **What is left.** Changed logic that meets no event before it takes over is not noticed. That is how a hotfix and a
 rebuilt embedded ledger work.
+
+**The first fix let an export lift the refusal,** as an independent test of it found, since commands ask for checkpoints
+by the same route. They now add `?keep_refusals`.

@@ -12,6 +12,10 @@ had a foreign key.
 **The fix.** A table with a trigger, a foreign key or further columns is updated in place, and only rows that the ledger
 lacks are deleted. A rebuild restores the replica identity and the foreign keys.
 
-**What it costs.** Such a reload also writes each key to a scratch table. Its time was not measured.
+**What it costs.** Such a reload also writes each row to a scratch table. Its time was not measured.
 
 **The test.** `touch_only_its_own_tables` and `keep_what_depends_on_an_index` in the suite `outputs`.
+
+**The first fix ended the sink** beside deferred constraints, and where a row had taken a deleted one's unique value, as an
+independent test of it found (`sink_constraints`). The new rows now wait in the scratch table until the stale ones are
+gone, and deferred checks are made before a table is altered. Only that script tests these cases.

@@ -8,8 +8,10 @@
 **The cause.** The schema referred to two versions of one file, and the first that was met counted. That is right for
 Avro.
 
-**The fix.** For Protobuf, the subject's highest version counts.
+**The fix.** For Protobuf, all versions are fetched and their fields united. Where they differ, the schema's own
+reference counts. A first fix took the highest version, and an independent test of it found that this hid a field which
+that had removed (`newer_import_drops_a_protobuf_field`).
 
-**What it costs.** At most one more request for each such reference.
+**What it costs.** One more request for each such reference, which counts toward the limit of 64.
 
-**The test.** `the_highest_version_of_a_protobuf_file_counts`, which failed before.
+**The test.** `no_version_of_a_protobuf_file_hides_a_field_of_another`, which failed before.

@@ -77,6 +77,9 @@ impl CheckpointStore {
         {
             (newest, found) = (newest + 1, Some(later));
         }
+        if let (None, Some(copy)) = (&found, newest.checked_sub(1)) {
+            found = self.objects.find_whole(&path(copy)).await?;
+        }
         Ok((newest + 1, found.flatten()))
     }
 }

@@ -3,7 +3,7 @@
 //! Only the registry's own word that it lacks a schema is an answer. Every other failure may pass, so
 //! it must reject no event.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -106,31 +106,30 @@ impl Registry {
             Answer::TooLarge => return too_large(),
         };
         let language = root.schema_type.unwrap_or_default();
-        let (mut open, mut seen, mut texts) = (vec![root], BTreeMap::new(), Vec::new());
-        while let Some(inner) = open.last_mut().filter(|_| language != Language::Json) {
+        let own = root.references.iter().flatten();
+        let own = BTreeSet::from_iter(own.map(|own| (own.subject.clone(), Some(own.version))));
+        let (mut open, mut seen, mut texts) = (vec![(true, root)], BTreeSet::new(), Vec::new());
+        while let Some((_, inner)) = open.last_mut().filter(|_| language != Language::Json) {
             let Some(reference) = inner.references.as_mut().and_then(VecDeque::pop_front) else {
-                texts.extend(open.pop().map(|it| it.schema));
+                texts.extend(open.pop().map(|(is_own, file)| (is_own, file.schema)));
                 continue;
             };
             let path = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
             let request = self.request(Method::GET, &path)?;
             // Avro's bytes depend on the version, and Confluent writes by the first that it meets. A
-            // Protobuf producer has one version of each file, whose fields an older one would hide.
-            let name = reference.name.clone().unwrap_or_else(|| reference.subject.clone());
-            let stays = |(subject, version): &(String, i64)| {
-                language != Language::Protobuf
-                    || *subject != reference.subject
-                    || version.cast_unsigned() >= reference.version.cast_unsigned()
+            // Protobuf producer may have been compiled with any version of a file.
+            let key = match language {
+                Language::Protobuf => (reference.subject.clone(), Some(reference.version)),
+                _ => (reference.name.unwrap_or_else(|| reference.subject.clone()), None),
             };
-            if seen.get(&name).is_some_and(stays) {
+            let is_own = own.contains(&key);
+            if !seen.insert(key) {
                 continue;
             } else if ["", ".", ".."].contains(&&*reference.subject) {
                 return unusable("it refers to a subject that no URL can name");
             }
-            seen.insert(name, (reference.subject, reference.version));
-            let count = open.len() + texts.len();
             match self.send(request, &mut room_bytes).await? {
-                Answer::Given(referred) if count <= MOST_REFERENCES => open.push(referred),
+                Answer::Given(file) if seen.len() <= MOST_REFERENCES => open.push((is_own, file)),
                 Answer::NotFound => {
                     let why = "the registry lacks one that it refers to";
                     return Ok(Found::Missing(format!("schema {id} cannot be used: {why}")));
@@ -138,6 +137,9 @@ impl Registry {
                 _ => return too_large(),
             }
         }
+        // Where versions differ, the last counts.
+        texts.sort_by_key(|(is_own, _)| *is_own);
+        let texts = Vec::from_iter(texts.into_iter().map(|(_, text)| text));
         match tokio::task::spawn_blocking(move || compile(language, &texts)).await {
             Ok(Ok(schema)) => Ok(Found::Settled(Ok(schema))),
             Ok(Err(why)) => unusable(&why),

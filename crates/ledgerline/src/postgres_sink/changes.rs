@@ -82,7 +82,7 @@ impl DroppedIndexes {
             // Deleting a row would lose the user's columns, or cascade into the user's tables.
             let found = transaction.query_opt(REBUILD, &[table, &collision.constraint()]).await?;
             let rebuild = found.ok_or(collision)?;
-            transaction.batch_execute(rebuild.get(0)).await?;
+            alter(transaction, rebuild.get(0)).await?;
             self.0.push(rebuild.get(1));
         }
         Ok(())
@@ -93,10 +93,22 @@ impl DroppedIndexes {
             tracing::warn!(
                 "rows have traded values, which a DEFERRABLE constraint would allow: {index}"
             );
-            transaction.batch_execute(&index).await?;
+            alter(transaction, &index).await?;
         }
         Ok(())
     }
+}
+
+/// Alters tables. PostgreSQL refuses that while one has deferred checks, which are then made first.
+pub(super) async fn alter(transaction: &Transaction<'_>, statements: &str) -> Result<()> {
+    let attempt = format!("SAVEPOINT altering; {statements}; RELEASE altering");
+    let again = format!("ROLLBACK TO altering; SET CONSTRAINTS ALL IMMEDIATE; {statements}");
+    Ok(match transaction.batch_execute(&attempt).await {
+        Err(error) if error.code() == Some(&SqlState::OBJECT_IN_USE) => {
+            transaction.batch_execute(&again).await
+        }
+        outcome => outcome,
+    }?)
 }
 
 /// Changes nothing if two rows collide in an index, and returns that error.

@@ -70,9 +70,9 @@ impl PostgresSink {
             let interruptions = fed.interruptions + begun;
             tables.push(Copied { name, columns, interruptions, partitions });
         }
-        write_rows(&mut transaction, &mut refills, (store, &manifest, plan), version).await?;
+        write_rows(&transaction, &mut refills, (store, &manifest, plan), version).await?;
         for refill in refills.into_values() {
-            refill.finish(&transaction).await?;
+            refill.finish(&mut transaction).await?;
         }
         let (founder, epoch, markers) =
             (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
@@ -107,7 +107,7 @@ fn cursors(
 
 /// Gives each table all of its rows in a checkpoint.
 async fn write_rows(
-    transaction: &mut Transaction<'_>,
+    transaction: &Transaction<'_>,
     refills: &mut BTreeMap<TableId, Refill<'_>>,
     (store, manifest, plan): (&CheckpointStore, &Manifest, Plan),
     version: &Arc<Application>,

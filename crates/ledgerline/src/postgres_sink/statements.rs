@@ -74,22 +74,14 @@ impl<'a> Statements<'a> {
         lacking.map(add).collect()
     }
 
-    /// The statements that make a scratch table, note the parameter's keys in it, and delete all rows
-    /// whose keys were not noted.
-    pub fn sweep(&self, schema: &str) -> [String; 3] {
+    /// Deletes the rows that are in none of the arrays of a `scratch` table.
+    pub fn sweep(&self, scratch: &str) -> String {
         let (name, key) = (&self.name, self.key());
-        let kept = format!("{}.{}", quoted(schema), key_name(self.table.name()));
-        let of = |table| list(self.table.key_columns(), |key| format!("{table}.{}", target(key)));
-        [
-            format!("CREATE UNLOGGED TABLE {kept} AS SELECT {key} FROM {name} WITH NO DATA"),
-            format!("INSERT INTO {kept} {}", select(self.table.key_columns())),
-            format!(
-                "ANALYZE {kept}; DELETE FROM {name} AS target WHERE NOT EXISTS \
-                 (SELECT FROM {kept} AS kept WHERE ({}) = ({})); DROP TABLE {kept}",
-                of("kept"),
-                of("target")
-            ),
-        ]
+        format!(
+            "DELETE FROM {name} WHERE ({key}) IN (SELECT {key} FROM {name} \
+             EXCEPT SELECT kept.* FROM {scratch} AS scratch, LATERAL ({}) AS kept)",
+            select_from("scratch.json_rows", self.table.key_columns())
+        )
     }
 
     pub fn insert(&self) -> String {
@@ -135,6 +127,10 @@ fn target(column: &Column) -> String {
 
 /// Selects these columns of the parameter's rows.
 fn select(columns: &[Column]) -> String {
+    select_from("$1::text", columns)
+}
+
+fn select_from(array: &str, columns: &[Column]) -> String {
     let value = |it: &Column| match it.kind {
         ColumnKind::Bytes => format!("decode({}, 'base64')", quoted(it.name)),
         // PostgreSQL calls the year 0 "1 BC".
@@ -150,7 +146,7 @@ fn select(columns: &[Column]) -> String {
         format!("{} {kind}", quoted(it.name))
     };
     format!(
-        "SELECT {} FROM json_to_recordset($1::text::json) AS given ({})",
+        "SELECT {} FROM json_to_recordset({array}::json) AS given ({})",
         list(columns, value),
         list(columns, member)
     )

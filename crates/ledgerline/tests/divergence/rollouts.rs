@@ -168,6 +168,7 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
 pub fn a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for() {
     let cluster = Cluster::start(1, 2);
     let number = cluster.add_until_refused(cluster.deploy(1, HOTFIX), 0) + 1;
+    drop(cluster.ledger.export());
     let mut forced = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
     cluster.wait_until_ready_or_exited(&mut forced);
     assert!(forced.iter().any(|node| node.says(DISAGREES)));

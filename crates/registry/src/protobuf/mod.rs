@@ -77,6 +77,8 @@ enum Definition<'a> {
 struct Compiler<'a> {
     /// By their full names, each of which begins with a dot.
     definitions: BTreeMap<String, Definition<'a>>,
+    /// Those that a later file has replaced, as another version of it does. They add what that lacks.
+    replaced: BTreeMap<String, Vec<Definition<'a>>>,
     /// The messages that are used, by their ids.
     met: Vec<(String, &'a DescriptorProto, bool)>,
     enums: Vec<Vec<(i32, String)>>,
@@ -91,13 +93,19 @@ impl<'a> Compiler<'a> {
     ) -> Result<(), String> {
         check_name(scope)?;
         for it in enums {
-            self.definitions.insert(format!("{scope}.{}", it.name()), Definition::Enum(it));
+            self.insert(format!("{scope}.{}", it.name()), Definition::Enum(it));
         }
         for (name, it) in full_names(scope, messages).into_iter().zip(messages) {
             self.define(&name, (&it.nested_type, &it.enum_type), is_proto3)?;
-            self.definitions.insert(name, Definition::Message(it, is_proto3));
+            self.insert(name, Definition::Message(it, is_proto3));
         }
         Ok(())
+    }
+
+    fn insert(&mut self, name: String, definition: Definition<'a>) {
+        if let Some(earlier) = self.definitions.insert(name.clone(), definition) {
+            self.replaced.entry(name).or_default().push(earlier);
+        }
     }
 
     /// The type with this full name. It gets its id when it is first asked for.
@@ -109,9 +117,15 @@ impl<'a> Compiler<'a> {
                 self.met.push((name, message, is_proto3));
                 Kind::Message(self.met.len() - 1)
             }
-            Definition::Enum(it) => {
+            Definition::Enum(last) => {
+                let mut all = Vec::from_iter(&last.value);
+                for earlier in self.replaced.get(&name).into_iter().flatten() {
+                    if let Definition::Enum(earlier) = earlier {
+                        all.extend(&earlier.value);
+                    }
+                }
                 let mut values =
-                    Vec::from_iter(it.value.iter().map(|it| (it.number(), it.name().into())));
+                    Vec::from_iter(all.iter().map(|value| (value.number(), value.name().into())));
                 values.sort_by_key(|value: &(i32, String)| value.0);
                 values.dedup_by_key(|value| value.0);
                 self.enums.push(values);
@@ -131,6 +145,20 @@ impl<'a> Compiler<'a> {
     fn message(&mut self, name: &str, message: &DescriptorProto, is_proto3: bool) -> Message {
         let fields = message.field.iter().map(|it| self.field(name, it, is_proto3));
         let mut fields = Vec::from_iter(fields);
+        for earlier in self.replaced.remove(name).unwrap_or_default() {
+            let Definition::Message(earlier, _) = earlier else { continue };
+            for other in &earlier.field {
+                let number = other.number().cast_unsigned();
+                if fields.iter().all(|own| own.number != number && *own.name != *other.name()) {
+                    let field = self.field(name, other, false);
+                    let is_many = matches!(field.shape, Shape::List | Shape::Map);
+                    fields.push(Field {
+                        shape: if is_many { field.shape } else { Shape::Optional },
+                        ..field
+                    });
+                }
+            }
+        }
         fields.sort_by_key(|field| field.number);
         let is_wrapper = name.starts_with(".google.protobuf.") && name.ends_with("Value");
         let kinds = Vec::from_iter(fields.iter().map(|it| (it.kind, it.shape == Shape::Implicit)));

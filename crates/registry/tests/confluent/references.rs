@@ -47,17 +47,19 @@ async fn the_first_version_of_a_name_counts_and_a_missing_one_is_not_final() {
 }
 
 #[tokio::test]
-async fn the_highest_version_of_a_protobuf_file_counts() {
+async fn no_version_of_a_protobuf_file_hides_a_field_of_another() {
     let refer = |name, version| json!({"name": name, "subject": name, "version": version});
     let root = |references| json!({"schemaType": "PROTOBUF", "schema": "message Sale { optional Discount value = 1; }", "references": references});
     let registry = registry_with(json!({
         "/schemas/ids/1": root([refer("basket", 1), refer("common", 2)]),
         "/schemas/ids/2": root([refer("common", 2), refer("basket", 1)]),
+        "/schemas/ids/3": root([refer("common", 2), refer("common", 3)]),
+        "/subjects/common/versions/3": {"schema": "message Discount { reserved 1; }"},
         "/subjects/basket/versions/1": {"schema": "message Basket {}", "references": [refer("common", 1)]},
         "/subjects/common/versions/1": {"schema": "message Discount {}"},
         "/subjects/common/versions/2": {"schema": "message Discount { optional int32 percent = 1; }"},
     }));
-    for id in [1, 2] {
+    for id in [1, 2, 3] {
         let Found::Settled(Ok(schema)) = registry.look_up(id).await.unwrap() else { panic!() };
         assert_eq!(
             read(&schema, &framed(&[0, 10, 2, 8, 15])),

@@ -80,10 +80,10 @@ fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
     write_file(&site, "ledger", LONG);
     site.succeeds("settings apply --config ledger/ledgerline.toml");
     let show = || site.succeeds("settings show --config ledger/ledgerline.toml");
-    let lose_newest = || {
-        let newest = files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
-        std::fs::remove_file(newest).unwrap();
-    };
+    let newest = || files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
+    let lose_newest = || std::fs::remove_file(newest()).unwrap();
+    std::fs::write(newest(), "garbled").unwrap();
+    assert_holds(&show(), "retention_seconds: 31536000\n");
     write_file(&site, "ledger", SHORT);
     for _ in 0..3 {
         lose_newest();

@@ -4,7 +4,7 @@
 //! without this record, a build that was refused could take over at a second try. No answer depends
 //! on it, and of two nodes that write it at once, one's note may be lost.
 
-use ledgerline_protocol::Build;
+use ledgerline_protocol::{Build, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointStore, Result, document};
@@ -16,39 +16,54 @@ const KEPT: usize = 32;
 /// What a cluster remembers of builds other than its named one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownBuilds {
-    /// Those that have disagreed, each with the version that the ledger ran, and the reason.
-    refused: Vec<(Build, u32, String)>,
+    /// The tries that have ended in a disagreement, each with its reason.
+    refused: Vec<(BuildStart, String)>,
     /// Those that were named when another one started.
     former: Vec<Build>,
+}
+
+/// One start of a build's replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildStart {
+    /// The build.
+    pub build: Build,
+    /// The version that the ledger ran.
+    pub version: u32,
+    /// The checkpoint that it started from.
+    pub since: Epoch,
 }
 
 impl KnownBuilds {
     /// Notes that `own` starts from a checkpoint in which `named` has the claim.
     pub fn note_start(&mut self, own: Build, named: Build) {
         if own == named {
-            self.refused.retain(|(build, ..)| *build != own);
+            self.refused.retain(|(start, _)| start.build != own);
         } else if !self.former.contains(&named) {
             self.former.insert(0, named);
             self.former.truncate(KEPT);
         }
     }
 
-    /// Notes that a build has disagreed with this version of the ledger.
-    pub fn note_refusal(&mut self, build: Build, version: u32, reason: &str) {
-        self.refused.retain(|(other, ..)| *other != build);
-        self.refused.insert(0, (build, version, reason.into()));
+    /// Notes that a build has disagreed after this start.
+    pub fn note_refusal(&mut self, start: BuildStart, reason: &str) {
+        self.refused.retain(|(other, _)| other.build != start.build);
+        self.refused.insert(0, (start, reason.into()));
         self.refused.truncate(KEPT);
     }
 
-    /// Why a build may not take over, even if it has nothing to be compared on. A former one may.
-    pub fn refusal_of(&self, build: Build, version: u32) -> Option<&str> {
-        let found = self.refused.iter().find(|refusal| (refusal.0, refusal.1) == (build, version));
-        found.filter(|_| !self.former.contains(&build)).map(|(.., reason)| &**reason)
+    /// Why a build may not take over. A former one may, and so may one that is about to be compared on
+    /// the same events again.
+    pub fn refusal_of(&self, start: BuildStart) -> Option<&str> {
+        let (earlier, reason) =
+            self.refused.iter().find(|(other, _)| other.build == start.build)?;
+        let stands = earlier.version == start.version && earlier.since < start.since;
+        (stands && !self.former.contains(&start.build)).then_some(reason)
     }
 
     /// Whether a former build has tried to come back to this version, and disagreed with its successor.
     pub fn awaits_rollback(&self, version: u32) -> bool {
-        self.refused.iter().any(|refusal| refusal.1 == version && self.former.contains(&refusal.0))
+        let mut starts = self.refused.iter().map(|(start, _)| start);
+        starts.any(|start| start.version == version && self.former.contains(&start.build))
     }
 }
 

@@ -131,7 +131,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::ages::Ages;
-pub use self::builds::KnownBuilds;
+pub use self::builds::{BuildStart, KnownBuilds};
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Checked, Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};

@@ -70,6 +70,8 @@ pub struct Node {
     replay: Replay,
     /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
     has_regrouped: AtomicBool,
+    /// That of its latest replica, if the ledger remembers disagreements.
+    last_start: parking_lot::Mutex<Option<ledgerline_checkpoints::BuildStart>>,
     /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
     has_asked_for_rebuild: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
@@ -105,6 +107,7 @@ impl Node {
             only_replays: false,
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
+            last_start: None.into(),
             has_asked_for_rebuild: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
         })
@@ -458,7 +461,7 @@ impl Node {
                     let halt = checkpoint::halt(&ledger.checkpoint_store, &reason, trusted);
                     tokio::join!(halt, sleep(LAST_MESSAGE_WITHIN));
                 }
-                self.note_refusal(&stop, identity, &ledger.checkpoint_store).await;
+                self.note_refusal(&stop, &ledger.checkpoint_store).await;
                 return Err(stop.into());
             }
         }

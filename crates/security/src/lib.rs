@@ -21,6 +21,7 @@ mod socket;
 mod strangers;
 mod test_files;
 mod tls;
+mod trust;
 
 pub use renewal::Renewed;
 pub use secret::{Secret, SecretSource, without_secrets};
@@ -28,3 +29,4 @@ pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, move_to,
 pub use strangers::Strangers;
 pub use test_files::TestFiles;
 pub use tls::TlsFiles;
+pub use trust::TrustedStream;

@@ -11,14 +11,14 @@ use tokio::runtime::Handle;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::Renewed;
+use crate::{Renewed, TrustedStream};
 use crate::tls::Ends;
 
 /// Holds two whole records. Without it, rustls would make a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 34 << 10;
 
 /// A connection after its handshake, if it has one. What is written leaves only once flushed.
-pub type Socket = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+pub type Socket = Either<TcpStream, Box<TlsStream<BufReader<TrustedStream>>>>;
 
 /// The two directions of a connection.
 pub fn split(socket: Socket) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
@@ -38,7 +38,7 @@ pub fn split(socket: Socket) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin
 pub fn move_to(runtime: &Handle, socket: &mut Socket) -> io::Result<()> {
     let stream = match socket {
         Either::Left(plain) => plain,
-        Either::Right(encrypted) => encrypted.get_mut().0.get_mut(),
+        Either::Right(encrypted) => &mut encrypted.get_mut().0.get_mut().stream,
     };
     let _entered = runtime.enter();
     *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
@@ -59,9 +59,10 @@ impl Connector {
     /// bounds the time.
     pub async fn secure(&self, socket: TcpStream, address: &str) -> io::Result<Socket> {
         let Some(ends) = &self.0 else { return Ok(Either::Left(socket)) };
+        let socket = TrustedStream::new(socket, ends);
+        let connector = TlsConnector::from(socket.made_with.client());
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        let socket =
-            TlsConnector::from(ends.current().client()).connect(name_of(address)?, socket).await?;
+        let socket = connector.connect(name_of(address)?, socket).await?;
         Ok(Either::Right(Box::new(socket.into())))
     }
 
@@ -91,7 +92,8 @@ impl Acceptor {
     /// Secures an accepted connection. The caller bounds the time.
     pub async fn secure(&self, socket: TcpStream) -> io::Result<Socket> {
         let Some(ends) = &self.0 else { return Ok(Either::Left(socket)) };
-        let acceptor = TlsAcceptor::from(ends.current().server());
+        let socket = TrustedStream::new(socket, ends);
+        let acceptor = TlsAcceptor::from(socket.made_with.server());
         let socket = acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, socket)).await?;
         Ok(Either::Right(Box::new(socket.into())))
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -43,14 +43,21 @@ enum Part {
 }
 
 /// The settings that were made from one reading of the files.
+#[derive(Default)]
 pub(crate) struct Ends {
     client: Option<Arc<ClientConfig>>,
     server: Option<Arc<ServerConfig>>,
     /// The hosts that a server's certificate names.
     hosts: Vec<ServerName<'static>>,
+    /// Empty unless these are a peer's.
+    peers_authorities: Vec<TrustAnchor<'static>>,
 }
 
 impl Ends {
+    pub fn trusts_peers_of(&self, earlier: &Ends) -> bool {
+        earlier.peers_authorities.iter().all(|authority| self.peers_authorities.contains(authority))
+    }
+
     pub fn client(&self) -> Arc<ClientConfig> {
         self.client.clone().expect("a connector is made for a client or a peer")
     }
@@ -118,11 +125,11 @@ impl TlsFiles {
             .with_root_certificates(authorities.clone());
         if part == Part::Client && self.certificate.is_none() && self.key.is_none() {
             let client = Some(Arc::new(client.with_no_client_auth()));
-            return Ok((Ends { client, server: None, hosts: Vec::new() }, validities));
+            return Ok((Ends { client, ..Ends::default() }, validities));
         }
 
         let (chain, key) = self.identity(&mut validities)?;
-        let mut ends = Ends { client: None, server: None, hosts: Vec::new() };
+        let mut ends = Ends::default();
         if part != Part::Server {
             let client = client.with_client_auth_cert(chain.clone(), key.clone_key());
             ends.client = Some(Arc::new(client.context(MISMATCH)?));
@@ -136,6 +143,7 @@ impl TlsFiles {
                 server.with_safe_default_protocol_versions()?.with_no_client_auth()
             }
             Part::Peer => {
+                ends.peers_authorities = authorities.roots.clone();
                 let peers = WebPkiClientVerifier::builder_with_provider(authorities, provider());
                 let peers = peers.build()?;
                 if in_use.is_some() {

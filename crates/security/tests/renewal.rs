@@ -244,3 +244,27 @@ fn a_secret_is_taken_out_of_an_answer_even_if_that_escapes_or_shortens_it() {
     let shown = ledgerline_security::without_secrets(answer, ["FwoGZXIvYXdz/EBYaDHqa0A", "pw", ""]);
     assert_eq!(shown, "ü: <secret>%2F<secret> is not <secret>, nor <secret>");
 }
+
+#[tokio::test]
+async fn a_peers_open_connection_outlasts_a_renewal_but_not_its_authority() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (old, new) = (authority(), authority());
+    let [mut mount, peer] = [(); 2].map(|()| Mount::new(&old.pem(), &sound(&old)));
+    let (connector, acceptor) =
+        (peer.files().mutual_connector().unwrap(), mount.files().mutual_acceptor().unwrap());
+    let listener = TcpListener::bind((HOST, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let dial = async { connector.secure(TcpStream::connect(&address).await?, &address).await };
+    let accept = async { acceptor.secure(listener.accept().await?.0).await };
+    let (mut dialled, mut accepted) = tokio::try_join!(dial, accept).unwrap();
+    for (year, ca, is_heard) in [(2200, old.pem() + &new.pem(), true), (2300, new.pem(), false)] {
+        let Issued { certificate, key } = issue(&new, HOST, (2020, year));
+        mount.swap(&ca, &certificate.pem(), &key.serialize_pem());
+        let expiry = date_time_ymd(year, 1, 1).unix_timestamp();
+        eventually("it is renewed", async || mount.expiry() == expiry).await;
+        dialled.write_u8(7).await.unwrap();
+        dialled.flush().await.unwrap();
+        assert_eq!(accepted.read_u8().await.is_ok(), is_heard);
+    }
+}

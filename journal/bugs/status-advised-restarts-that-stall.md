@@ -15,6 +15,11 @@ verdicts use it. Nodes report the log servers that are silent. So do log servers
 followers otherwise never learn that they could not elect a leader. A sibling stands in only if it has no trouble that
 the node lacks.
 
+We then followed the advice on real processes in 75 rounds, each with two to seven random one-way cuts, and half with a
+node moved to another build. That disproved one assumption: a second build does not take over from a named one that is
+only cut off. So only the named build counts while it has a replica in every shard. In four rounds `status` also said
+that results had stopped, though a leader went on committing through followers that could not call it.
+
 **What it costs.** Each log server keeps one more connection to every other, with one request a second. Nothing on an
 event's path changes.
 

@@ -34,6 +34,9 @@ pub struct Report {
     /// How far it is from answering for the ledger.
     #[serde(default)]
     pub standing: Standing,
+    /// Whether it finds that the named build cannot go on, and so asks its own to take over.
+    #[serde(default)]
+    pub wants_name: bool,
     /// Whether every shard has a node, and the ledger waits only for one build to have one of each.
     #[serde(default)]
     pub awaits_rollout: bool,

@@ -11,8 +11,8 @@ use tokio::runtime::Handle;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::{Renewed, TrustedStream};
 use crate::tls::Ends;
+use crate::{Renewed, TrustedStream};
 
 /// Holds two whole records. Without it, rustls would make a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 34 << 10;

@@ -60,7 +60,11 @@ impl AsyncWrite for TrustedStream {
         self.checked()?.poll_write(task, bytes)
     }
 
-    fn poll_write_vectored(mut self: Pin<&mut Self>, task: &mut Context, slices: &[IoSlice]) -> Polled<usize> {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        task: &mut Context,
+        slices: &[IoSlice],
+    ) -> Polled<usize> {
         self.checked()?.poll_write_vectored(task, slices)
     }
 

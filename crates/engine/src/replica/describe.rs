@@ -14,7 +14,7 @@ impl Replica {
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         let answered_earlier = (self.lanes.iter().zip(batches.released()))
             .filter_map(|(lane, (id, released))| Some((id, lane.receipts.beyond(released)?)));
-        let Candidacy { claim, standing, .. } = context.builds.candidacy;
+        let Candidacy { claim, standing, wants_name, .. } = context.builds.candidacy;
         Report {
             done: context.done,
             released: batches.released().collect(),
@@ -25,6 +25,7 @@ impl Replica {
             build: context.setup.issuer.build.to_string(),
             named_build: (!claim.is_first()).then(|| claim.build.to_string()),
             standing,
+            wants_name,
             awaits_rollout: context.builds.awaits_rollout(context.now),
             leaving: self.leavers.nodes().collect(),
             caught_up: self.is_caught_up(),

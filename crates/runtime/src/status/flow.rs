@@ -50,7 +50,7 @@ impl Flow {
         servers: &[LogServerOverview],
         lanes: &[LaneOverview],
     ) -> Flow {
-        if !lanes.iter().all(|lane| lane.can_spare(|_| false, servers)) {
+        if !lanes.iter().all(|lane| lane.takes_batches(servers)) {
             return Flow::Stopped("the order log cannot take batches".into());
         }
         let working = match crews(nodes, lanes, &Lost::default()) {
@@ -58,6 +58,7 @@ impl Flow {
             Err(Lack::Node(first)) => {
                 return Flow::Stopped(Lack::Node(culprit(nodes).unwrap_or(first)).to_string());
             }
+            Err(lack @ Lack::Contest) => return Flow::Partial(lack.to_string()),
             Err(lack) => return Flow::Stopped(lack.to_string()),
         };
         let mut shards = BTreeMap::<u16, Vec<&Status>>::new();

@@ -70,6 +70,10 @@ pub struct LaneOverview {
     pub majority_lost: bool,
     /// Whether every log server says that it has no copy: the ledger is new, or all disks are lost.
     pub missing: bool,
+    /// The members that answer, and vote in the leader's term. One that cannot call its leader does not
+    /// count, but still takes the leader's records.
+    #[serde(skip)]
+    voting: Vec<String>,
 }
 
 impl LogServerOverview {
@@ -93,6 +97,10 @@ impl LogServerOverview {
         }
     }
 
+    fn has_room(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| !status.disk_full)
+    }
+
     fn is_in_touch_with(&self, other: &LogServerOverview) -> bool {
         !self.silent_log_servers.contains(&other.name)
             && !other.silent_log_servers.contains(&self.name)
@@ -112,9 +120,14 @@ impl LaneOverview {
         let members: BTreeSet<_> = members.map(|member| member.name.clone()).collect();
         let counting = views().filter(|(name, view)| view.counts && members.contains(*name));
         let counting: BTreeSet<_> = counting.map(|(name, _)| name.clone()).collect();
+        let voting = views().filter(|(name, view)| {
+            let is_in_term = newest.is_some_and(|(_, newest)| newest.term == view.term);
+            members.contains(*name) && (view.counts || is_in_term && view.role == Role::Follower)
+        });
         let is_open = |it: &LogServerOverview| it.status.as_ref().is_some_and(|it| !it.opening);
         LaneOverview {
             lane,
+            voting: voting.map(|(name, _)| name.clone()).collect(),
             majority_lost: views().any(|(_, view)| view.majority_lost),
             missing: newest.is_none() && servers.iter().all(is_open),
             leader: newest.filter(|(_, view)| view.role == Role::Leader).map(|it| it.0.clone()),
@@ -128,7 +141,14 @@ impl LaneOverview {
 
     /// Whether it can commit batches.
     pub fn has_majority(&self) -> bool {
-        self.leader.is_some() && 2 * self.counting.len() > self.members.len()
+        self.leader.is_some() && 2 * self.voting.len() > self.members.len()
+    }
+
+    /// Whether that majority has room for them too.
+    pub(super) fn takes_batches(&self, servers: &[LogServerOverview]) -> bool {
+        let voters = servers.iter().filter(|server| self.voting.contains(&server.name));
+        self.leader.is_some()
+            && 2 * voters.filter(|server| server.has_room()).count() > self.members.len()
     }
 
     /// Whether, without the servers that are lost, one would be in touch with a majority that counts
@@ -139,7 +159,7 @@ impl LaneOverview {
         servers: &[LogServerOverview],
     ) -> bool {
         let others = servers.iter().filter(|it| !is_lost(it) && self.counting.contains(&it.name));
-        let with_room = others.filter(|it| it.status.as_ref().is_some_and(|it| !it.disk_full));
+        let with_room = others.filter(|server| server.has_room());
         let left = Vec::from_iter(with_room);
         let could_lead = |server: &&LogServerOverview| {
             2 * left.iter().filter(|other| server.is_in_touch_with(other)).count()

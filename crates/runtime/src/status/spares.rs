@@ -24,6 +24,8 @@ pub(super) enum Lack {
     Node(u16),
     #[error("no build runs in every shard")]
     Build,
+    #[error("two builds contend for the ledger")]
+    Contest,
     #[error("shard {0} reaches no log server of one of its lanes")]
     LogServer(u16),
     #[error("the shards' nodes do not all reach each other")]
@@ -57,7 +59,22 @@ pub(super) fn crews<'a>(
     if let Some(shard) = unserved(&mut left.iter()) {
         return Err(Lack::Node(shard));
     }
-    left.retain(|status| status.engine.iter().all(|engine| engine.standing != Standing::Shadowing));
+    left.retain(|status| !status.has_standing(Standing::Shadowing));
+    // No other build takes over while the named one has a replica in every shard, even a useless one.
+    let running =
+        nodes.iter().flat_map(|node| &node.status).filter(|status| status.engine.is_some());
+    let named = running.clone().find(|status| status.has_standing(Standing::Named));
+    let running = Vec::from_iter(running.filter(|status| !lost.nodes.contains(&&*status.name)));
+    if let Some(named) = named
+        && unserved(&mut running.iter().filter(|status| status.has_build_of(named))).is_none()
+    {
+        left.retain(|status| status.has_build_of(named));
+        if running.iter().flat_map(|status| &status.engine).any(|engine| engine.wants_name)
+            && unserved(&mut running.iter().filter(|status| !status.has_build_of(named))).is_none()
+        {
+            return Err(Lack::Contest);
+        }
+    }
     if !keep_partnered(&mut left, Status::has_build_of) {
         return Err(Lack::Build);
     }
@@ -107,6 +124,10 @@ fn ready(nodes: &[NodeOverview]) -> impl Iterator<Item = &Status> {
 }
 
 impl Status {
+    fn has_standing(&self, standing: Standing) -> bool {
+        self.engine.as_ref().is_some_and(|engine| engine.standing == standing)
+    }
+
     fn has_build_of(&self, other: &Status) -> bool {
         let [own, others] =
             [self, other].map(|status| status.engine.as_ref().map(|engine| &engine.build));

@@ -214,3 +214,31 @@ fn a_groups_lag_includes_the_partitions_in_which_it_has_committed_nothing() {
     assert_eq!(lag(&[Some(4), None]), Some(106));
     assert_eq!(lag(&[Some(4), None, None]), None);
 }
+
+#[test]
+fn another_build_is_no_spare_for_a_named_one_that_lives_and_is_cut_off() {
+    let halfway = |fault: fn(&mut Cluster)| {
+        move |cluster: &mut Cluster| {
+            [1, 3].into_iter().for_each(|node| cluster.deploy(node, Standing::Trying));
+            fault(cluster);
+        }
+    };
+    let with_one_server =
+        halfway(|cluster| cluster.node(0).silent_log_servers = vec!["log0".into(), "log1".into()]);
+    assert_eq!(needed_after(with_one_server), ["log2", "c"]);
+    let split = overview_after(halfway(|cluster| cluster.cut(2, 0)));
+    assert!(matches!(split.results, Flow::Stopped(_)));
+    let contested = overview_after(halfway(|cluster| cluster.engine(1).wants_name = true));
+    assert!(matches!(contested.results, Flow::Partial(_)));
+}
+
+#[test]
+fn results_flow_through_followers_that_cannot_call_their_leader() {
+    let needed = needed_after(|cluster| {
+        for follower in &mut cluster.servers[1..] {
+            follower.silent_log_servers = vec!["log0".into()];
+            follower.server.lanes.iter_mut().for_each(|lane| lane.counts = false);
+        }
+    });
+    assert_eq!(needed, [SERVERS, ZONES].concat());
+}

@@ -42,9 +42,11 @@ events, and its answer has room for one base offset. We first concluded that not
 wrong: such a batch cannot be acknowledged, but it can be refused. Its events then fail with an unknown outcome, like the
 one that timed out.
 
-A client packs its unanswered records in order, and the rest of an old batch always fits into a new one. So if a new epoch
-repeats anything, its first batch holds the last record of one of the producer's last five batches. A partition keeps 32
-bits of each of those. The check follows from the order log, so it holds whichever node the client reaches.
+A client packs its unanswered records in order. We first kept only each batch's last record, believing that the rest of
+an old batch always fits into a new one. An independent test showed that it may not: if the new first record's timestamp is
+far from the others, each of those takes more bytes. But half of the old batch fits. So if a new epoch repeats anything, its
+first batch holds the middle or last record of one of the producer's last five batches. A partition keeps 32 bits of each of
+those. The check follows from the order log, so it holds whichever node the client reaches.
 
 | error for that batch | what librdkafka 2.16 does, by its source |
 | --- | --- |

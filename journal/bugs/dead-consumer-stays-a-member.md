@@ -16,3 +16,7 @@ anyway.
 
 **The test.** `members_that_die_with_their_coordinator_leave_though_nobody_asks_for_their_group` and
 `a_node_that_is_cut_off_from_a_coordinator_evicts_none_of_its_members`.
+
+**The attack.** After a cut in one direction, only the adopter missed a node, and it evicted healthy members
+(`one_way_cut_evicts_healthy_consumers`). Each node's beat now says whether it misses one, and its peers then write their
+groups too. The test is `a_node_learns_that_a_peer_misses_one_which_it_hears_itself`.

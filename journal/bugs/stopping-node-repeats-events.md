@@ -14,3 +14,7 @@ a broker that is no longer listed, and sends the unanswered batches again.
 the copy.
 
 **The test.** `librdkafka_keeps_its_connections_to_a_node_that_is_stopping`.
+
+**The attack.** A node that ran on with its port closed stayed listed, so librdkafka could not list the groups
+(`lingering_node_breaks_listing_groups`). Its peers now list it for only 2 s after it was last up. The test is
+`a_peer_that_sheds_its_clients_lingers_only_until_it_has_answered_them`.

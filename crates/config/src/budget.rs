@@ -107,7 +107,7 @@ impl Budget {
             post_buffer_bytes: wanted.post_buffer_bytes.min(self.memory_bytes / 16 / self.lanes),
             timer_bytes: wanted.timer_bytes.min(self.memory_bytes as u64 / 16 / TIMER_COPIES),
             most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
-            producers_bytes: wanted.producers_bytes.min(self.memory_bytes / 6 / self.lanes),
+            producers_bytes: wanted.producers_bytes.min(self.memory_bytes / 5 / self.lanes),
             ..wanted
         }
     }

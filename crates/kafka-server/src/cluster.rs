@@ -29,6 +29,8 @@ pub struct Cluster {
     pub fallbacks: Vec<Node>,
     /// The numbers of the other nodes that run, though they are not up. They may still owe answers.
     pub lingering: Vec<u16>,
+    /// Whether another node takes some node for down, which may be this one.
+    pub may_be_missed: bool,
     /// Every topic.
     pub topics: Vec<Topic>,
     /// The name of the ledger's history. Clients see it as every partition's leader epoch.

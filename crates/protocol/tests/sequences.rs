@@ -38,7 +38,7 @@ fn batch(birth: u64, sequence: u32) -> Stamp {
         count: 2,
         unanswered: 0,
         is_oldest: false,
-        last_record: None,
+        sample: None,
     }
 }
 

@@ -19,6 +19,8 @@ const BEAT: u8 = 1;
 pub struct Beat {
     /// Whether Kafka clients should be sent to it.
     pub is_fit: bool,
+    /// Whether it takes some peer for down, and so may coordinate that one's consumer groups.
+    pub misses_a_peer: bool,
     /// The newest epoch that it has done.
     pub done: Epoch,
 }
@@ -112,8 +114,9 @@ impl Bulletins {
     }
 
     /// Sends this node's beat to the others.
-    pub fn send_beat(&self, Beat { is_fit, done }: Beat) {
-        self.beat.send_replace([&[BEAT, is_fit.into()][..], &done.0.to_le_bytes()].concat().into());
+    pub fn send_beat(&self, Beat { is_fit, misses_a_peer, done }: Beat) {
+        let flags = u8::from(is_fit) | u8::from(misses_a_peer) << 1;
+        self.beat.send_replace([&[BEAT, flags][..], &done.0.to_le_bytes()].concat().into());
     }
 
     /// The newest beat of each node that has been heard since the last call.
@@ -157,9 +160,11 @@ impl Bulletins {
 
     /// Takes a bulletin that has arrived.
     pub fn receive(&self, from: NodeId, bulletin: Bytes) {
-        if let [BEAT, is_fit, rest @ ..] = &bulletin[..] {
+        if let [BEAT, flags, rest @ ..] = &bulletin[..] {
             let done = rest.first_chunk().map(|done| Epoch(u64::from_le_bytes(*done)));
-            let heard = done.map(|done| (from, Beat { is_fit: *is_fit == 1, done }));
+            let heard = done.map(|done| {
+                (from, Beat { is_fit: flags & 1 != 0, misses_a_peer: flags & 2 != 0, done })
+            });
             return self.beats.send_modify(|all| all.extend(heard));
         }
         if bulletin.first() == Some(&NOTICE) {

@@ -26,7 +26,7 @@ pub fn produced(number: u32) -> Produced {
             count: PRODUCED_EVENTS,
             unanswered: 0,
             is_oldest: false,
-            last_record: None,
+            sample: None,
         },
         newest_timestamp_ms: 0,
         expanded_bytes: 0,

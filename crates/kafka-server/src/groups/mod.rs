@@ -6,7 +6,7 @@
 //!
 //! A group whose members have all died sends no request, so its coordinator also *adopts* it unasked.
 //! After a cut link two nodes each take themselves for that coordinator, and only one hears the
-//! members. So that one writes the group often while it misses a node, which fences the other.
+//! members. So that one writes the group often while any node is missed, which fences the other.
 
 mod group;
 mod member;
@@ -190,7 +190,7 @@ impl State {
         self.groups
             .retain(|name, (_, group)| cluster.is_coordinator(name) && !group.is_unused(now));
         self.used_bytes = 0;
-        let may_have_rival = cluster.nodes.iter().any(|node| !node.is_up);
+        let may_have_rival = cluster.may_be_missed || cluster.nodes.iter().any(|node| !node.is_up);
         for (name, (_, group)) in &mut self.groups {
             group.handle_tick(now, may_have_rival);
             self.used_bytes += group.memory_bytes();

@@ -172,7 +172,7 @@ impl Flows {
             count,
             unanswered,
             is_oldest: unanswered == 0,
-            last_record: None,
+            sample: None,
         };
         let stamp = match batch.sequence {
             None => {

@@ -27,7 +27,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Batch, Produced, Record, Refusal, Scratch};
 use ledgerline_protocol::schemas::schema_id;
-use ledgerline_protocol::topics::{Fingerprint, PartitionId, Stamp, Verdict};
+use ledgerline_protocol::topics::{PartitionId, Sampler, Stamp, Verdict};
 
 pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
@@ -114,12 +114,9 @@ impl Producing {
             }
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
             let (mut schema_ids, mut first_record) = (Vec::new(), None);
-            let (mut count, mut last_record) = (0, None);
+            let mut sampler = Sampler::default();
             let see = |batch: &Batch, record: &Record| {
-                count += 1;
-                if count == batch.record_count() && batch.producer_id() >= 0 {
-                    last_record = Some(Fingerprint::of(batch, record));
-                }
+                sampler.see(batch, record);
                 let value = record.value.unwrap_or_default();
                 first_record.get_or_insert_with(|| digest(value));
                 note_schema_id(value, &mut schema_ids);
@@ -137,7 +134,7 @@ impl Producing {
                 overtakers.push((partition, first_record));
                 return Err((ResponseError::NotEnoughReplicas, NO_SCHEMA));
             }
-            let stamp = Stamp { last_record, ..flows.stamp(partition, &checked) };
+            let stamp = Stamp { sample: sampler.finish(), ..flows.stamp(partition, &checked) };
             sound.push(ProducedBatch {
                 partition,
                 stamp,

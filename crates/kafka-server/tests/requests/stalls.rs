@@ -66,7 +66,7 @@ fn events_that_are_logged_and_then_sent_under_a_new_epoch_do_not_run_again() {
     };
     assert_eq!([send(0, (0, 0), 7, "abc"), send(0, (0, 3), 7, "de")], [Ok(0), Ok(3)]);
     // The client has heard neither answer. It gives up on some events each time, and packs the rest anew.
-    for (epoch, values) in [(1, "bcd"), (1, "bcd"), (2, "ef")] {
+    for (epoch, values) in [(1, "bcd"), (1, "bcd"), (2, "b"), (2, "ef")] {
         assert_eq!(send(1, (epoch, 0), 7, values), Err(Unknown(-192)));
     }
     // An event that is sent anew has another timestamp, and within an epoch the sequences decide.

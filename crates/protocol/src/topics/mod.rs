@@ -12,7 +12,7 @@ mod sequences;
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
-pub use self::fingerprint::Fingerprint;
+pub use self::fingerprint::{Sample, Sampler};
 pub use self::groups::{
     Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
     GroupVerdict, GroupWrite, MemberRecord, Membership,

@@ -1,12 +1,12 @@
 //! What a partition knows of each producer, packed into pages that copies of the table share.
 //!
 //! A node can know a million pairs of producer and partition, and each checkpoint takes a copy of all.
-//! So a producer is held in its stored form, of 20 to 70 bytes, and decoded when it is needed.
+//! So a producer is held in its stored form, of 20 to 90 bytes, and decoded when it is needed.
 //!
 //! ```text
 //! page     = (length producer)*
 //! producer = id | epoch | last use | records taken | batches
-//! batches  = count (sequence count offset)*   or   0 count (sequence count offset fingerprint)*
+//! batches  = count (sequence count offset)*   or   0 count (sequence count offset sample)*
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use ledgerline_api::erased::LedgerTime;
 
-use super::{Fingerprint, Moment, ProducerId};
+use super::{Moment, ProducerId, Sample};
 use crate::Epoch;
 use crate::codec::{Malformed, Put, Reader};
 
@@ -39,7 +39,7 @@ pub(super) struct Remembered {
     pub sequence: u32,
     pub count: u32,
     pub offset: u64,
-    pub last_record: Option<Fingerprint>,
+    pub sample: Option<Sample>,
 }
 
 /// A map from ids to producers.
@@ -176,7 +176,7 @@ fn producer_in(entry: &[u8]) -> Producer {
 }
 
 impl Producer {
-    /// Without fingerprints it has the bytes that earlier releases gave it, which replicas compare.
+    /// Without samples it has the bytes that earlier releases gave it, which replicas compare.
     fn encode(&self, id: ProducerId) -> Vec<u8> {
         let mut out = Vec::with_capacity(128);
         id.encode(&mut out);
@@ -184,14 +184,14 @@ impl Producer {
         out.put_number(self.last_used.epoch.0);
         out.put_number(self.last_used.time.0);
         out.put_number(self.taken.into());
-        let has_fingerprints = self.batches.iter().any(|batch| batch.last_record.is_some());
-        out.extend(has_fingerprints.then_some(0));
+        let has_samples = self.batches.iter().any(|batch| batch.sample.is_some());
+        out.extend(has_samples.then_some(0));
         out.put_list(&self.batches, |out, batch| {
             out.put_number(batch.sequence.into());
             out.put_number(batch.count.into());
             out.put_number(batch.offset);
-            if has_fingerprints {
-                Fingerprint::encode(batch.last_record, out);
+            if has_samples {
+                Sample::encode(batch.sample, out);
             }
         });
         out
@@ -205,14 +205,14 @@ impl Producer {
 
     fn read(reader: &mut Reader) -> Result<Producer, Malformed> {
         let ((epoch, last_used), taken) = (Producer::read_head(reader)?, reader.number()?);
-        let has_fingerprints = reader.0.first() == Some(&0);
-        reader.take(has_fingerprints.into())?;
+        let has_samples = reader.0.first() == Some(&0);
+        reader.take(has_samples.into())?;
         let batches = reader.list(|reader| {
             Ok(Remembered {
                 sequence: reader.number()?,
                 count: reader.number()?,
                 offset: reader.number::<i64>()?.cast_unsigned(),
-                last_record: if has_fingerprints { Fingerprint::read(reader)? } else { None },
+                sample: if has_samples { Sample::read(reader)? } else { None },
             })
         })?;
         if batches.is_empty() {

@@ -3,7 +3,7 @@
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
-use super::Fingerprint;
+use super::Sample;
 use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, Read, ReadAnswer};
@@ -136,8 +136,8 @@ pub struct Stamp {
     /// Whether the node is sure that the producer has no earlier batch left to send. Only such a
     /// batch can resume a sequence that the partition may have forgotten.
     pub is_oldest: bool,
-    /// The fingerprint of its last record, if its client is idempotent.
-    pub last_record: Option<Fingerprint>,
+    /// Some of its records, if its client is idempotent.
+    pub sample: Option<Sample>,
 }
 
 impl Stamp {
@@ -161,10 +161,10 @@ impl Stamp {
         out.put_number(self.producer_epoch.into());
         out.put_number(self.sequence.into());
         out.put_number(self.count.into());
-        let flags = u8::from(self.is_oldest) | u8::from(self.last_record.is_some()) << 1;
+        let flags = u8::from(self.is_oldest) | u8::from(self.sample.is_some()) << 1;
         out.extend([self.unanswered, flags]);
-        if self.last_record.is_some() {
-            Fingerprint::encode(self.last_record, out);
+        if self.sample.is_some() {
+            Sample::encode(self.sample, out);
         }
     }
 
@@ -172,11 +172,11 @@ impl Stamp {
     pub fn read(reader: &mut Reader) -> Result<Stamp, Malformed> {
         let (producer, producer_epoch) = (ProducerId::read(reader)?, reader.number()?);
         let (sequence, count, unanswered) = (reader.number()?, reader.number()?, reader.byte()?);
-        let (is_oldest, has_fingerprint) =
+        let (is_oldest, has_sample) =
             reader.one_of([(false, false), (true, false), (false, true), (true, true)])?;
-        let last_record = if has_fingerprint { Fingerprint::read(reader)? } else { None };
+        let sample = if has_sample { Sample::read(reader)? } else { None };
         let stamp =
-            Stamp { producer, producer_epoch, sequence, count, unanswered, is_oldest, last_record };
+            Stamp { producer, producer_epoch, sequence, count, unanswered, is_oldest, sample };
         stamp.is_valid().then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
     }
 }

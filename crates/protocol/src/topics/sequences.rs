@@ -9,7 +9,7 @@
 //! - A batch that is early is a [gap](Verdict::Gap), and never out of order. On the latter a client
 //!   begins a new epoch, in which it sends again what may have been taken.
 //! - A client that begins a new epoch anyway packs its unanswered records anew, from some record of a
-//!   remembered batch on. So if the epoch's first batch holds a repeat, it holds the last record of such
+//!   remembered batch on. So if the epoch's first batch holds a repeat, it holds a sampled record of such
 //!   a batch, and is [refused](Verdict::Renumbered).
 //!
 //! A lane reads batches before it knows at which of their epochs a checkpoint falls. So the table
@@ -18,7 +18,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Fingerprint;
+use super::Sample;
 use super::pages::{Pages, Producer, Remembered};
 use super::producer::{LAST_SEQUENCE, Moment, ProducerId, Stamp, Verdict, distance};
 use crate::Epoch;
@@ -160,13 +160,13 @@ impl Sequences {
             None => Verdict::Taken(self.next_offset),
         };
         if let Verdict::Taken(offset) = verdict {
-            let Stamp { producer_epoch: epoch, sequence, count, last_record, .. } = *stamp;
+            let Stamp { producer_epoch: epoch, sequence, count, sample, .. } = *stamp;
             let same_epoch = known.filter(|producer| producer.epoch == epoch);
             let (taken, mut batches) =
                 same_epoch.map(|producer| (producer.taken, producer.batches)).unwrap_or_default();
             let earlier = usize::from(stamp.unanswered).max(LEAST_REMEMBERED_BATCHES - 1);
             batches.drain(..batches.len().saturating_sub(earlier));
-            batches.push(Remembered { sequence, count, offset, last_record });
+            batches.push(Remembered { sequence, count, offset, sample });
             let taken = taken.saturating_add(count);
             let producer = Producer { epoch, last_used: now, taken, batches };
             self.change(now.epoch, stamp.producer, Some(producer));
@@ -214,8 +214,8 @@ impl Sequences {
         let known = (stamp.sequence == 0).then(|| self.producers.get(stamp.producer)).flatten();
         let earlier = known.filter(|producer| producer.epoch < stamp.producer_epoch);
         let batches = earlier.into_iter().flat_map(|producer| producer.batches);
-        let last_records = Vec::from_iter(batches.filter_map(|batch| batch.last_record));
-        !last_records.is_empty() && Fingerprint::is_any_in(&last_records, batch)
+        let samples = Vec::from_iter(batches.filter_map(|batch| batch.sample));
+        !samples.is_empty() && Sample::is_any_in(&samples, batch)
     }
 
     fn may_begin(&self, stamp: &Stamp) -> bool {

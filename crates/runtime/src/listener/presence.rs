@@ -31,6 +31,8 @@ const RESTORING_TICKS: u32 = 50;
 /// The same in a reconfiguration, until a sibling is seen to be fit. All nodes restore at once then, and
 /// a consumer that loses every broker reads records again.
 const RECONFIGURING_TICKS: u32 = 250;
+/// A peer that is no longer up has answered its clients after this long.
+const LINGERING_TICKS: u32 = 50;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
 const CUT_OFF_TICKS: u32 = 10;
 /// The same with half or more. That may be the side which goes on once the log servers have voted.
@@ -61,6 +63,9 @@ pub(super) struct Sight {
 pub(super) struct Presence {
     /// Those that are heard, each with its silent ticks.
     peers: BTreeMap<NodeId, (Beat, u32)>,
+    /// Those that were up a moment ago, each with the ticks since.
+    lately_up: BTreeMap<NodeId, u32>,
+    misses_a_peer: bool,
     /// How far the furthest fit sibling was at each recent tick, newest first.
     siblings_done: VecDeque<Epoch>,
     done: Epoch,
@@ -138,7 +143,7 @@ impl Presence {
     }
 
     pub fn beat(&self) -> Beat {
-        Beat { is_fit: self.is_fit, done: self.done }
+        Beat { is_fit: self.is_fit, misses_a_peer: self.misses_a_peer, done: self.done }
     }
 
     /// Whether this node should take clients.
@@ -156,8 +161,14 @@ impl Presence {
         !self.is_fit && self.has_fit_sibling && self.well_ticks < self.probation_ticks
     }
 
-    pub fn hears(&self, peer: NodeId) -> bool {
-        self.peers.contains_key(&peer)
+    /// Whether a peer runs, and may still owe its clients answers.
+    pub fn lingers(&self, peer: NodeId) -> bool {
+        self.peers.contains_key(&peer) && self.lately_up.contains_key(&peer)
+    }
+
+    /// Whether a peer takes some node for down, which may be this one.
+    pub fn may_be_missed(&self) -> bool {
+        self.peers.values().any(|(beat, _)| beat.misses_a_peer)
     }
 
     /// A peer that has just woken, or whose beats were held up, still says that it is fit.
@@ -203,6 +214,11 @@ impl Presence {
         self.doubtful_ticks =
             if is_sure || rests { 0 } else { self.doubtful_ticks.saturating_add(1) };
         self.done = done;
+        let up = Vec::from_iter(self.peers.keys().copied().filter(|&peer| self.is_up(peer)));
+        self.misses_a_peer = up.len() + 1 < nodes;
+        self.lately_up.values_mut().for_each(|ticks| *ticks += 1);
+        self.lately_up.retain(|_, ticks| *ticks < LINGERING_TICKS);
+        self.lately_up.extend(up.into_iter().map(|peer| (peer, 0)));
         self.doubtful_ticks > if 2 * heard >= nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
     }
 }
@@ -218,7 +234,8 @@ mod tests {
 
     /// This node and its sibling, if that is heard, have done these epochs.
     fn sight(nodes: usize, done: u64, sibling: Option<u64>) -> Sight {
-        let beats = sibling.map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done) }));
+        let beats = sibling
+            .map(|done| (SIBLING, Beat { is_fit: true, misses_a_peer: false, done: Epoch(done) }));
         Sight {
             own: OWN,
             nodes,
@@ -335,6 +352,33 @@ mod tests {
                 presence.handle_tick(Some(Sight { has_caught_up: false, ..sight(2, 1, sibling) }));
             }
             assert_eq!(presence.is_open(), sibling.is_none());
+        }
+    }
+
+    fn hear(presence: &mut Presence, is_fit: bool, misses_a_peer: bool) {
+        let beats = [(SIBLING, Beat { is_fit, misses_a_peer, done: Epoch(1) })].into();
+        presence.handle_tick(Some(Sight { beats, ..sight(2, 1, None) }));
+    }
+
+    #[test]
+    fn a_peer_that_sheds_its_clients_lingers_only_until_it_has_answered_them() {
+        let mut presence = Presence::default();
+        hear(&mut presence, true, false);
+        hear(&mut presence, false, false);
+        assert!(presence.lingers(SIBLING) && presence.beat().misses_a_peer);
+        (0..LINGERING_TICKS).for_each(|_| hear(&mut presence, false, false));
+        assert!(!presence.lingers(SIBLING));
+    }
+
+    #[test]
+    fn a_node_learns_that_a_peer_misses_one_which_it_hears_itself() {
+        let mut presence = Presence::default();
+        for is_missed in [true, false] {
+            hear(&mut presence, true, is_missed);
+            assert_eq!(
+                (presence.may_be_missed(), presence.beat().misses_a_peer),
+                (is_missed, false)
+            );
         }
     }
 

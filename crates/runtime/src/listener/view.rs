@@ -39,7 +39,8 @@ struct Facts {
     history: u32,
     /// For each node, in the order of their ids.
     are_up: Vec<bool>,
-    are_heard: Vec<bool>,
+    may_owe_answers: Vec<bool>,
+    may_be_missed: bool,
     /// Whether those that seem to be down are listed too.
     lists_all: bool,
     /// The approved configuration that follows, if this node has no part in it.
@@ -98,7 +99,7 @@ impl View {
         let configuration = &standing.identity.configuration;
         let names_itself = is_open && !presence.is_on_probation();
         let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
-        let is_heard = |id| presence.hears(id) || id == standing.bulletins.own;
+        let may_owe = |id| presence.lingers(id) || id == standing.bulletins.own;
         let others = || configuration.members.iter().filter(|member| member.name != self.name);
         let is_last = (self.stopping.is_cancelled() || !names_itself)
             && !others().any(|member| presence.is_up(member.id));
@@ -106,12 +107,17 @@ impl View {
         let settings = settings.unwrap_or_else(|| self.config.ledger_settings());
         let facts = Facts {
             retention_seconds: settings.retention_seconds,
+            may_be_missed: presence.may_be_missed(),
             lists_all: is_last || presence.may_be_cut_off(),
             successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
             history: self.ledger.records.history(),
             are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
-            are_heard: configuration.members.iter().map(|member| is_heard(member.id)).collect(),
+            may_owe_answers: configuration
+                .members
+                .iter()
+                .map(|member| may_owe(member.id))
+                .collect(),
         };
         if shown.as_ref() != Some(&facts) {
             self.ledger.show(self.cluster(standing, shown.insert(facts)));
@@ -153,14 +159,15 @@ impl View {
         let fallbacks = next.chain(nodes.iter().filter(|_| facts.lists_all).cloned());
         let fallbacks = fallbacks.filter(|node| listed.insert(node.number)).collect();
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
-        let heard = numbers.iter().zip(&facts.are_heard).filter(|(_, is_heard)| **is_heard);
+        let owing = numbers.iter().zip(&facts.may_owe_answers).filter(|(_, may_owe)| **may_owe);
         Cluster {
             ledger: identity.founder(),
             earlier_producers: self.ledger.records.earlier_producers(),
             own: number_of(&self.name),
             nodes,
             fallbacks,
-            lingering: heard
+            may_be_missed: facts.may_be_missed,
+            lingering: owing
                 .map(|(number, _)| *number)
                 .filter(|number| !listed.contains(number))
                 .collect(),

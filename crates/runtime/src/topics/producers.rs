@@ -216,7 +216,7 @@ mod tests {
     use super::*;
 
     fn batch_of(producer: ProducerId) -> Produced {
-        let (producer_epoch, sequence, unanswered, is_oldest, last_record) = Default::default();
+        let (producer_epoch, sequence, unanswered, is_oldest, sample) = Default::default();
         Produced {
             ticket: Ticket::FIRST,
             attempt: 0,
@@ -228,7 +228,7 @@ mod tests {
                 count: 1,
                 unanswered,
                 is_oldest,
-                last_record,
+                sample,
             },
             newest_timestamp_ms: 0,
             expanded_bytes: 0,

@@ -148,7 +148,7 @@ impl World<'_> {
             count: events.len() as u32,
             unanswered: 0,
             is_oldest: false,
-            last_record: None,
+            sample: None,
         };
         let bytes =
             writer.finish_at(0, None, self.dice.pick(&[Compression::None, Compression::Lz4]));

@@ -7,6 +7,7 @@
 mod commands;
 mod decisions;
 mod ending;
+mod inherited;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;

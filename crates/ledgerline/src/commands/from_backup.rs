@@ -14,7 +14,7 @@ use ledgerline_tables::source_positions;
 
 use super::backup::location;
 use super::origin::bequeath_sources;
-use crate::{Application, Timestamp};
+use crate::{Application, Timestamp, inherited};
 
 /// A moment of a backup, if the command line names one.
 #[derive(Clone, Debug, clap::Args)]
@@ -101,9 +101,11 @@ pub(super) async fn init(
         let starts = starts_at(&prepared).await?;
         topics = Some((prepared.identity, starts));
     }
+    let advice = inherited::note((config, target), (application, version), &layout).await?;
     restore.create_ledger((config, target), rand::random(), topics).await?;
     println!("Restored {}.\nCreated the ledger in {}.", restore.describe(), target.url());
     println!("{}", Positions::load(target).await?);
+    advice.inspect(|advice| println!("{advice}"));
     if !restore.takes_over() {
         println!(
             "It is a copy, and another ledger may answer too. To take over, run `backup fence`, and restore \

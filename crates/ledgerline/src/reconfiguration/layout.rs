@@ -121,6 +121,9 @@ pub(crate) async fn apply_change(
         "this file has other [streams], [schemas] or [change_feed] than the ledger, {OUTDATED}"
     );
     let withdrawn = withdrawals(version, &running.layout, &next.layout).join(", and ");
+    if change == Change::All {
+        crate::inherited::check((config, store), (version, &running.layout), &withdrawn).await?;
+    }
     let takes_nodes = !matches!(change, Change::Feed | Change::MissingFeeds);
     if takes_nodes && !describes(config, version, running) {
         ensure!(

@@ -63,3 +63,24 @@ fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
     assert_holds(&site.read("new.log"), "so that no retry runs again");
     assert!(began.elapsed().as_secs() >= 3);
 }
+
+#[test]
+fn a_restored_cluster_loses_nothing_that_it_inherited_to_the_file_that_never_listed_it() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[streams.transfers]\ndead_letters = true\ncopy_headers = ['trace']");
+    let old =
+        (site.serve("old", "--from tables --change-feed wallets"), site.follow("old", "backup"));
+    site.await_epoch("backup", traffic.send(&site.url("old"), 1));
+    drop(old);
+    let new = crate::regions::Region::new(&site, "new", site.next_ports());
+    assert_holds(&site.succeeds("init --config new.toml --from-backup backup"), "Created");
+    let _running = (new.log_servers(), new.nodes());
+    traffic.send(&new.url, 1);
+
+    let refusal = site.refuses("layout apply --config new.toml", "stops writing `wallets.changes`");
+    let sections = refusal.split_once("\n\n").unwrap().1.lines();
+    let sections = Vec::from_iter(sections.filter(|line| !line.contains(" INFO "))).join("\n");
+    fs::write(site.path("whole.toml"), site.read("new.toml") + &sections).unwrap();
+    assert_holds(&site.succeeds("layout apply --config whole.toml"), "has this layout already");
+    assert_holds(&site.succeeds("layout apply --config new.toml"), "stops writing");
+}

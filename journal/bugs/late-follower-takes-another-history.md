@@ -10,4 +10,4 @@
 
 **What it costs.** A backup whose report was deleted cannot be taken up again once it has a gap. It needs an empty location.
 
-**The test.** `a_late_follower_keeps_what_only_the_backup_has_and_goes_on_once_the_newer_disk_is_back`.
+**The test.** `a_late_follower_keeps_what_only_the_backup_has_and_goes_on_once_the_newer_disk_is_back` and `a_backup_of_an_earlier_release_follows_its_ledger_after_an_accepted_loss`.

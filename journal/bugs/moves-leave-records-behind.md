@@ -12,7 +12,7 @@
 
 **What the first fix missed,** as a test of it found:
 
-- `serve` only warned, and so did a restore of an ended ledger whose backup was not fenced. Both refuse now, and `serve` and `local up` take the flag.
+- `serve` only warned (`serve_takes_over_without_unpublished_records`), and so did a restore of an ended ledger whose backup was not fenced. Both refuse now, and `serve` and `local up` take the flag.
 - The end of a ledger only warned if there was any backup, and checked groups only before its last events. The export now records a group that is behind at the very end, and a ledger that starts from it is refused.
 - A group did not count as behind in a partition for which it had committed nothing. It did count as behind a change feed's markers, which every checkpoint adds to, and behind records that had expired.
 - A ledger that had ended was taken to have published everything. The follower's note of that decides now.

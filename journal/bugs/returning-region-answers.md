@@ -13,3 +13,5 @@
 **What is left.** A node that cannot read the backup runs. No fix is possible there without a lease: such a node sees exactly the same whether the other region is down or has taken over. So it must either answer in both cases or stall in both, and the lease is the choice to stall.
 
 **The test.** Those of `tools/cli/tests/backup/returns.rs`, and the last act of `simulate-cluster --backup`.
+
+That act's first runs failed under a lease, in 4 of 33 seeds. The lease read its clock through rustix, which bypasses the C library, so it ran on the real machine's time and never lapsed. It now asks the C library. Real ledgers were not affected.

@@ -9,7 +9,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
 use ledgerline_protocol::Epoch;
-use ledgerline_runtime::backup::{Positions, Restore};
+use ledgerline_runtime::backup::{ONLY_A_COPY, Positions, Restore};
 use ledgerline_tables::source_positions;
 
 use super::backup::location;
@@ -107,10 +107,7 @@ pub(super) async fn init(
     println!("{}", Positions::load(target).await?);
     advice.inspect(|advice| println!("{advice}"));
     if !restore.takes_over() {
-        println!(
-            "It is a copy, and another ledger may answer too. To take over, run `backup fence`, and restore \
-             without --epoch or --at."
-        );
+        println!("{ONLY_A_COPY}");
     }
     Ok(())
 }

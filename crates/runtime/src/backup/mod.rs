@@ -29,7 +29,7 @@ pub use self::log::BackedUp;
 pub use self::positions::Positions;
 pub use self::restore::Restore;
 pub use self::source::open_whole_log;
-pub use self::successor::check_restored;
+pub use self::successor::{ONLY_A_COPY, check_restored};
 pub use self::watch::BackupStatus;
 pub(crate) use self::watch::Backups;
 use crate::status::addressed_to;

@@ -18,6 +18,9 @@ use ledgerline_registry::{Derivation, derive_layout, schema_sections, withdrawal
 use super::restore::copy;
 use super::{Positions, Restore};
 
+/// What to tell an operator whose restore has not [taken over](Restore::takes_over).
+pub const ONLY_A_COPY: &str = "It is a copy, and another ledger may answer too. To take over, run \
+    `backup fence`, and restore without --epoch or --at.";
 /// That of every restored ledger's first epochs.
 const CONFIGURATION: u32 = 1;
 

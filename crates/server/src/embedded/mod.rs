@@ -24,7 +24,7 @@ use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
 use ledgerline_protocol::Checkpoint;
 use ledgerline_registry::{Derivation, derive_layout};
-use ledgerline_runtime::backup::{Restore, check_restored};
+use ledgerline_runtime::backup::{ONLY_A_COPY, Restore, check_restored};
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
 use ledgerline_tables::{self as tables, Snapshot};
@@ -286,6 +286,9 @@ async fn restore(
     folder.update_config(&restore.complete(&folder.written_config()?, &layout).await?)?;
     restore.create_ledger((config, target), ledger, None).await?;
     tracing::info!("restored {}", restore.describe());
+    if !restore.takes_over() {
+        tracing::warn!("{ONLY_A_COPY}");
+    }
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! Nodes and log servers that come back knowing less than the ledger does, on real processes.
 
+mod backups;
 mod cluster;
 mod exports;
 mod kafka;

@@ -4,9 +4,9 @@
 
 **How it showed.** After one flipped bit, no restore of the latest moment succeeded.
 
-**The cause.** The fence trusted the noted end without reading the chunks before it. A moment that was itself a checkpoint had no way back to an earlier one. The ledger's documents were stored once. A follower took any file that was listed for whole.
+**The cause.** The fence trusted the noted end without reading the chunks before it. A moment that was itself a checkpoint had no way back to an earlier one. The ledger's documents and `backup.json` were stored once. A follower took any file that was listed for whole.
 
-**The fix.** The fence reads the log after the newest checkpoint, and ends before any damage, which needs `--accept-data-loss`. A restore and an export fall back from a damaged last checkpoint. Each bundle of documents has a spare. A follower reads the newest checkpoint's files back, and copies damaged ones again. (`backup/src/fence.rs`, `backup/src/follow/mending.rs`)
+**The fix.** The fence reads the log after the newest checkpoint, and ends before any damage, which needs `--accept-data-loss`. A restore and an export fall back from a damaged last checkpoint. Each bundle of documents has a spare, and so has `backup.json`. A follower reads the newest checkpoint's files back, and copies damaged ones again. (`backup/src/fence.rs`, `backup/src/follow/mending.rs`)
 
 **What it costs.** The fence reads some seconds of the log twice. A follower reads up to about 16 MiB a minute from the backup.
 

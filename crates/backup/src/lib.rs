@@ -63,6 +63,8 @@ pub use self::report::{Access, Report};
 pub use self::verify::Findings;
 
 const ROOT: &str = "backup.json";
+/// With this copy, a backup that has lost its root can still be fenced and restored.
+const SPARE_ROOT: &str = "documents/backup.copy.json";
 const SETTINGS: &str = "settings.json";
 /// Raise it in each release that stores anything here which the one before would misread.
 const FORMAT: u32 = 1;
@@ -91,7 +93,7 @@ struct Root {
     application: String,
     #[serde(default)]
     token: Option<u64>,
-    /// Whether every bundle of documents is stored twice. Earlier releases stored each once.
+    /// Whether it and every bundle of documents are stored twice. Earlier releases stored each once.
     #[serde(default)]
     has_spares: bool,
 }
@@ -113,7 +115,14 @@ impl Backup {
         let lacking = || format!("{url} holds no backup; name what `backup follow --to` was given");
         ensure!(url.contains("://") || Path::new(url).is_dir(), lacking());
         let store = CheckpointStore::open(location)?.for_a_long_command();
-        let root = store.files().find(ROOT).await.map_err(of_backup)?;
+        let mut root = store.files().find(ROOT).await;
+        if root.as_ref().map_or_else(CheckpointStoreError::is_damage, Option::is_none)
+            && let spare @ Ok(Some(_)) = store.files().find(SPARE_ROOT).await
+        {
+            tracing::warn!("{ROOT} in {url} is lost or damaged; copy {SPARE_ROOT} over it");
+            root = spare;
+        }
+        let root = root.map_err(of_backup)?;
         let backup =
             Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)?;
         let fence = backup.files.find(fence::FENCE).await.map_err(of_backup)?;

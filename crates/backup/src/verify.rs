@@ -13,7 +13,7 @@ use ledgerline_protocol::{Build, Epoch};
 use crate::log::chunk_path;
 use crate::points::{INDEXES_AT_ONCE, PointName, documents_paths};
 use crate::stretches::{Reach, reach_path};
-use crate::{Backup, Damage, FILES_AT_ONCE, Span, of_backup};
+use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
 /// What reading a whole backup has shown.
 #[derive(Default)]
@@ -69,6 +69,10 @@ impl Check<'_> {
     /// Looks for the small documents whose loss would only make the backup seem to have less.
     async fn catalog(&mut self) -> Result<()> {
         let (backup, points) = (self.backup, self.backup.points().await?);
+        let has_spare = backup.root.has_spares && !points.is_empty();
+        for path in [ROOT].into_iter().chain(has_spare.then_some(SPARE_ROOT)) {
+            self.note(backup.files.read::<Root>(path).await.map_err(Into::into))?;
+        }
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
             let point = self.note(backup.point(newest).await)?;

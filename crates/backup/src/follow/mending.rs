@@ -23,6 +23,8 @@ const REST: Duration = Duration::from_secs(60);
 impl Session {
     /// Reads the files of the newest point back, slowly, again and again.
     pub(super) async fn mend_files(&self) -> Infallible {
+        // A follower that objects begins a session every second.
+        self.confirmed.cancelled().await;
         loop {
             let (point, round) = (self.reach.borrow().point, sleep(LEAST_ROUND));
             if let Some(point) = point

@@ -35,7 +35,7 @@ pub use self::totals::Totals;
 use crate::chunk::Cursor;
 use crate::points::documents_paths;
 use crate::stretches::{Reach, reach_path};
-use crate::{Access, Backup, LogSource, Replaced, Report, now_ms};
+use crate::{Access, Backup, LogSource, Replaced, Report, SPARE_ROOT, now_ms};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -241,7 +241,8 @@ impl Follower {
         self.totals.lock().others.add(2 * bytes.len());
         self.clearance().await;
         let (files, [path, spare]) = (&self.backup.files, documents_paths(checksum));
-        tokio::try_join!(files.put(&path, bytes.clone()), files.put(&spare, bytes.clone()))?;
+        let root = files.put(SPARE_ROOT, Files::encode(&self.backup.root));
+        tokio::try_join!(files.put(&path, bytes.clone()), files.put(&spare, bytes.clone()), root)?;
         Ok(checksum)
     }
 

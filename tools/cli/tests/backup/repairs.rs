@@ -69,7 +69,11 @@ fn a_moment_that_is_a_damaged_checkpoint_is_restored_all_the_same() {
     drop(running);
     let kinds = [("points", ".json"), ("data", ".rows"), ("indexes", ".json")];
     let files = kinds.map(|(folder, kind)| files_of(&site, folder, epoch, kind).remove(0));
-    for file in files.into_iter().chain(files_in(&site.path("backup/documents"))) {
+    for file in files
+        .into_iter()
+        .chain([site.path("backup/backup.json")])
+        .chain(files_in(&site.path("backup/documents")))
+    {
         flip_a_bit(&file);
         assert_eq!(site.export("--from-backup backup"), traffic.serial_run(epoch), "{file:?}");
         flip_a_bit(&file);

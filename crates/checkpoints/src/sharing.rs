@@ -23,6 +23,10 @@ fn move_path(mark: u64) -> String {
     format!("moves/{mark:016x}")
 }
 
+fn retired_label_path(lane: u16, label: u128) -> String {
+    format!("moves/{label:032x}-left-by-lane-{lane}")
+}
+
 fn elsewhere_path(node: &str) -> String {
     format!("{ELSEWHERE}/{node}.txt")
 }
@@ -78,6 +82,16 @@ impl CheckpointStore {
             }
         }
         Ok(missing)
+    }
+
+    /// Records that a lane has committed another label than this one.
+    pub async fn retire_label(&self, lane: u16, label: u128) -> Result<()> {
+        self.objects.put(&retired_label_path(lane, label), Bytes::new()).await
+    }
+
+    /// Whether a copy of a lane that has this label has [missed a commit](Self::retire_label).
+    pub async fn is_label_retired(&self, lane: u16, label: u128) -> Result<bool> {
+        Ok(self.objects.get(&retired_label_path(lane, label)).await?.is_some())
     }
 
     /// Notes whether a node was last found to use another copy of this store.

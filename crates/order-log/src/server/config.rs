@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_security::{Acceptor, Connector};
-
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
-use crate::{Label, Member};
+use crate::{Label, Lane, Member};
 
 /// One log server's settings. Which lanes it holds is not among them: the groups decide that.
 pub struct ServerConfig {
@@ -33,11 +33,25 @@ pub struct ServerConfig {
     pub arbiter: Option<Arbiter>,
 }
 
-/// Settles questions for good, apart from the servers' disks. It is given a question's name and a
-/// proposal, and answers with the first proposal that was ever made under that name. It also gets the
-/// lane's label, and must fail if that shows that another arbiter has taken its place.
+/// Settles questions for good, apart from the servers' disks. It answers with the first proposal that
+/// was ever made under the question's name.
 pub type Arbiter =
-    Arc<dyn Fn(Label, String, String) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
+    Arc<dyn Fn(Question) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
+
+/// What an [`Arbiter`] is asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    /// The lane that is to be founded again.
+    pub lane: Lane,
+    /// The label of the founder's copy. It may show that another arbiter has taken this one's place.
+    pub label: Label,
+    /// The same for all rival foundings.
+    pub name: String,
+    /// The founding that is wanted.
+    pub proposal: String,
+    /// Whether another server is the founder, and that one's arbiter has agreed already.
+    pub is_seconded: bool,
+}
 
 /// Both ends of a log server's connections. The default encrypts nothing.
 #[derive(Clone, Default)]

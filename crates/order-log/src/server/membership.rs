@@ -115,8 +115,9 @@ async fn next_change(
         spare.get(..leaving).unwrap_or_default().iter().for_each(|id| _ = next.remove(id));
     }
     // A pair whose third server is still dead stays a pair, so a newcomer takes a voter's place.
+    // A leader that has only just joined cannot have missed that server for long.
     let is_dropped = |server: &Member| {
-        next.iter().all(|&id| name_of(id) != server.name) && shared.has_long_missed(&server.name)
+        next.iter().all(|&id| name_of(id) != server.name) && live_id(&server.name).is_none()
     };
     if (current.len(), next.len(), assigned.len()) == (2, 3, 3) && assigned.iter().any(is_dropped) {
         match spare.first() {

@@ -7,7 +7,10 @@
 //!
 //! A whole voter can found the group again, and no timeline need begin. It can do so with the other
 //! voter, whatever became of that disk, or else with the dropped server, should that return. Those two
-//! foundings share no server that can be trusted to remember, so the [`Arbiter`] allows only one.
+//! foundings share no server that can be trusted to remember, so the [arbiter](super::Arbiter) allows only one.
+//!
+//! Servers may have been given different arbiters, as when one has missed a move of the checkpoint
+//! store. So each server of a founding asks its own. Any two foundings share a server, and thus an arbiter.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,10 +19,10 @@ use tokio::time::timeout;
 
 use super::copy::LaneCopy;
 use super::resume::{Obstacle, Reports};
-use super::{Arbiter, CALL_TIMEOUT, Shared};
+use super::{CALL_TIMEOUT, Question, Shared};
 use crate::Lane;
 use crate::raft::{Membership, RaftId, Snapshot, voters};
-use crate::wire::{Report, Request};
+use crate::wire::{Report, Request, Response};
 
 const ARBITER_PATIENCE: Duration = Duration::from_secs(10);
 /// How a founding with both voters is named to the arbiter.
@@ -93,7 +96,15 @@ pub(super) async fn founding(
         (false, Some((id, _))) if present.len() > 1 => alone(id),
         (false, _) => return Ok(Founding { servers: both, is_whole: false }),
     };
-    let ruling = settle(arbiter, lane, latest, &proposal).await?;
+    let question = question(lane, latest, &proposal);
+    let ruling = settle(lane, arbiter(question.clone())).await?;
+    if present != all {
+        let others =
+            rulings_of(shared, present.iter(), Question { proposal: ruling.clone(), ..question });
+        if others.await?.iter().any(|other| *other != ruling) {
+            return Ok(Founding { servers: all, is_whole: false });
+        }
+    }
     // Another whole id than the first that was named may be one whose note was left on an old machine.
     let is_whole = whole.is_some() && ruling == proposal;
     let is_allowed = is_whole || (ruling.starts_with(BOTH) && proposal.starts_with(BOTH));
@@ -112,9 +123,13 @@ pub(super) async fn check_none_went_on(
     let empty = reports.iter().find(|(_, report)| report.last.is_none());
     let mut pair = voters(latest.meta.last_membership.membership());
     let gone = pair.find(|(_, node)| given_up.contains(&node.member.name));
-    if let (Some(arbiter), Some((empty, _)), Some((id, node))) =
-        (&shared.config.arbiter, empty, gone)
-        && settle(arbiter, lane, latest, BOTH).await? == alone(id)
+    let (Some(arbiter), Some((empty, _)), Some((id, node))) = (&shared.config.arbiter, empty, gone)
+    else {
+        return Ok(());
+    };
+    let question = question(lane, latest, BOTH);
+    if settle(lane, arbiter(question.clone())).await? == alone(id)
+        || rulings_of(shared, reports.keys(), question).await?.contains(&alone(id))
     {
         return Err(Obstacle::Lost(format!(
             "the copy of lane {lane} on log server {empty} is empty, and {} may have committed \
@@ -131,17 +146,40 @@ fn alone(id: RaftId) -> String {
     format!("only voter {id}")
 }
 
-/// The first proposal that was made for founding this pair again.
-async fn settle(
-    arbiter: &Arbiter,
-    lane: Lane,
-    latest: &Snapshot,
-    proposal: &str,
-) -> Result<String, Obstacle> {
+/// How to ask which founding of this pair was proposed first.
+fn question(lane: Lane, latest: &Snapshot, proposal: &str) -> Question {
     // The voters' logs may end in different memberships, as learners come and go, but of the same ids.
     let pair = voters(latest.meta.last_membership.membership());
-    let question = pair.fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
-    let ruling = timeout(ARBITER_PATIENCE, arbiter(latest.label, question, proposal.into())).await;
+    let name = pair.fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
+    Question { lane, label: latest.label, name, proposal: proposal.into(), is_seconded: false }
+}
+
+/// What the arbiters of the others among these servers rule.
+async fn rulings_of(
+    shared: &Shared,
+    servers: impl Iterator<Item = &String>,
+    question: Question,
+) -> Result<Vec<String>, Obstacle> {
+    let (lane, mut rulings) = (question.lane, Vec::new());
+    let request = Request::Settle(Question { is_seconded: true, ..question });
+    for name in Vec::from_iter(servers.filter(|name| **name != shared.config.name)) {
+        let ask = async {
+            match shared.peers.call(name, request.clone(), ARBITER_PATIENCE).await {
+                Ok(Response::Ruling(ruling)) => Ok(ruling),
+                Ok(_) => Err(format!("log server {name} gives no ruling")),
+                Err(failure) => Err(format!("log server {name} cannot ask it: {failure}")),
+            }
+        };
+        rulings.push(settle(lane, ask).await?);
+    }
+    Ok(rulings)
+}
+
+async fn settle(
+    lane: Lane,
+    ruling: impl Future<Output = Result<String, String>>,
+) -> Result<String, Obstacle> {
+    let ruling = timeout(ARBITER_PATIENCE, ruling).await;
     ruling.unwrap_or_else(|_| Err("it does not answer".to_owned())).map_err(|why| {
         Obstacle::Stuck(format!(
             "lane {lane} has no majority, and needs the checkpoint store to go on: {why}"

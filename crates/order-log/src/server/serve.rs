@@ -215,6 +215,10 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
         }
         Request::HasLongMissed { name } if shared.has_long_missed(&name) => Ok(Response::Done),
         Request::HasLongMissed { name } => Err(format!("log server {name} was heard from lately")),
+        Request::Settle(question) => {
+            let arbiter = shared.config.arbiter.as_ref().ok_or("it has no arbiter")?;
+            arbiter(question).await.map(Response::Ruling)
+        }
         Request::Append { lane, record, terms } => {
             let copy = held(lane)?;
             let timeline = copy.leads_in().ok_or(NOT_LEADING)?;

@@ -18,7 +18,7 @@ pub(crate) use link::{Channel, Failure, Link, Peers};
 use crate::raft::{
     Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, is_majority, record,
 };
-use crate::{History, Label, Lane, Member, Origin, ReadError, ServerStatus};
+use crate::{History, Label, Lane, Member, Origin, Question, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -116,6 +116,8 @@ pub(crate) enum Request {
         lane: Lane,
         change: Option<(Label, Label)>,
     },
+    /// Answered with the ruling of this server's own arbiter.
+    Settle(Question),
 }
 
 /// The requests that a node needs a lane's leader for.
@@ -209,6 +211,7 @@ pub(crate) enum Response {
     /// Nothing was done, and asking again will not help, because records could be lost.
     Unsafe(String),
     Label(Label),
+    Ruling(String),
 }
 
 /// A server's answer to a heartbeat. One serves all its lanes.

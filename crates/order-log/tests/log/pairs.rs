@@ -67,7 +67,19 @@ async fn one_voter_commits_nothing_alone_and_goes_on_once_the_dropped_server_ret
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_voter_that_was_gone_on_without_makes_no_majority_with_an_old_disk() {
+    returns_after_the_others_went_on(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_that_has_missed_a_move_of_the_arbiter_makes_no_majority_with_an_old_disk() {
+    returns_after_the_others_went_on(true).await;
+}
+
+async fn returns_after_the_others_went_on(has_another_arbiter: bool) {
     let (mut cluster, load, _) = pair().await;
+    if has_another_arbiter {
+        std::fs::create_dir(cluster.folder(0).with_extension("rulings")).unwrap();
+    }
     cluster.back_up(1).await;
     cluster.kill(0);
     cluster.start(2);
@@ -178,5 +190,19 @@ async fn a_voter_that_went_on_alone_is_not_given_up_beside_an_empty_disk() {
     let refusal = cluster.client.go_on_without(&["log-1".into()], PATIENCE).await.unwrap_err();
     assert!(refusal.to_string().contains("committed records"), "{refusal}");
     cluster.start(1);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_voters_can_be_replaced_at_once_by_servers_that_have_only_just_started() {
+    let (mut cluster, load, _) = pair_among(5).await;
+    [3, 4].into_iter().for_each(|new| cluster.kill(new));
+    [3, 4].into_iter().for_each(|new| cluster.start(new));
+    cluster.client.set_servers(&cluster.pick(&[2, 3, 4]), 3, PATIENCE).await.unwrap();
+    load.progresses().await;
+    cluster.configured = [2, 3, 4].into();
+    [0, 1].into_iter().for_each(|old| cluster.wipe(old));
+    load.progresses().await;
+    cluster.start(2);
     load.check(&cluster).await;
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_order_log::Label;
+use ledgerline_order_log::{Label, Question};
 use ledgerline_runtime::log::order::ArbiterStore;
 use tempfile::{TempDir, tempdir};
 
@@ -40,6 +40,10 @@ impl Site {
     }
 }
 
+fn question(label: Label, name: &str, proposal: &str) -> Question {
+    Question { lane: 0, label, name: name.into(), proposal: proposal.into(), is_seconded: false }
+}
+
 /// The lanes' label, once nodes have started on this copy.
 async fn claim(store: &CheckpointStore) -> Label {
     store.mark_move(7).await.unwrap();
@@ -52,26 +56,47 @@ async fn a_running_server_agrees_with_a_restarted_one_though_its_lane_has_missed
     let (running, restarted) = (site.start("a", OLD), site.start("b", NEW));
     site.edit("a", NEW);
     let label = claim(&restarted.store()).await;
-    assert_eq!(restarted.settle(label, "first", "b's").await.unwrap(), "b's");
-    assert_eq!(running.settle(label, "first", "a's").await.unwrap(), "b's");
-    assert_ne!(running.settle(0, "first", "a's").await.unwrap(), "a's");
-    assert_eq!(running.settle(0, "second", "a's").await.unwrap(), "a's");
-    assert_eq!(restarted.settle(0, "second", "b's").await.unwrap(), "a's");
+    assert_eq!(restarted.settle(&question(label, "first", "b's")).await.unwrap(), "b's");
+    assert_eq!(running.settle(&question(label, "first", "a's")).await.unwrap(), "b's");
+    assert_ne!(running.settle(&question(0, "first", "a's")).await.unwrap(), "a's");
+    assert_eq!(running.settle(&question(0, "second", "a's")).await.unwrap(), "a's");
+    assert_eq!(restarted.settle(&question(0, "second", "b's")).await.unwrap(), "a's");
 }
 
 #[tokio::test]
 async fn a_copy_that_was_left_settles_nothing_and_its_rulings_follow_the_server() {
     let site = Site::new().await;
     let (running, restarted) = (site.start("a", OLD), site.start("b", NEW));
-    running.settle(0, "first", "a's").await.unwrap();
+    running.settle(&question(0, "first", "a's")).await.unwrap();
     let label = claim(&restarted.store()).await;
     site.edit("a", "mistyped");
-    let refusal = running.settle(label, "second", "a's").await.unwrap_err();
+    let refusal = running.settle(&question(label, "second", "a's")).await.unwrap_err();
     assert!(refusal.to_string().contains("has moved"), "{refusal}");
     assert!(!site.0.path().join("mistyped").exists());
 
     site.edit("a", NEW);
     running.until_moved(|| Some(label)).await;
     assert_eq!(running.store().url(), restarted.store().url());
-    assert_eq!(restarted.settle(0, "first", "b's").await.unwrap(), "a's");
+    assert_eq!(restarted.settle(&question(0, "first", "b's")).await.unwrap(), "a's");
+}
+
+#[tokio::test]
+async fn a_server_with_the_old_address_still_tells_a_founder_of_the_rulings_there() {
+    let site = Site::new().await;
+    let (stale, founder) = (site.start("a", OLD), site.start("b", NEW));
+    stale.settle(&question(0, "first", "a's")).await.unwrap();
+    let asked = question(claim(&founder.store()).await, "first", "b's");
+    assert_eq!(stale.settle(&Question { is_seconded: true, ..asked }).await.unwrap(), "a's");
+}
+
+#[tokio::test]
+async fn the_new_copy_allows_no_founding_on_a_log_that_has_missed_the_move() {
+    let site = Site::new().await;
+    let (old, new) = (site.start("a", OLD), site.start("b", NEW));
+    let before = Label::from(old.store().address());
+    old.settle(&question(before, "first", "a's")).await.unwrap();
+    new.store().retire_label(0, before).await.unwrap();
+    let asked = question(before, "first", "b's");
+    assert_ne!(new.settle(&asked).await.unwrap(), "b's");
+    assert_eq!(new.settle(&Question { lane: 1, ..asked }).await.unwrap(), "b's");
 }

@@ -107,11 +107,9 @@ pub async fn run(
 }
 
 fn arbiter(store: Arc<ArbiterStore>) -> Arbiter {
-    Arc::new(move |label, name, proposal| {
+    Arc::new(move |question| {
         let store = store.clone();
-        Box::pin(async move {
-            store.settle(label, &name, &proposal).await.map_err(|error| error.to_string())
-        })
+        Box::pin(async move { store.settle(&question).await.map_err(|error| error.to_string()) })
     })
 }
 

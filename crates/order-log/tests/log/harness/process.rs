@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_order_log::{Arbiter, Member, Server, ServerConfig, Tls, Tuning};
+use ledgerline_order_log::{Arbiter, Member, Question, Server, ServerConfig, Tls, Tuning};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -73,7 +73,7 @@ pub enum Order {
 
 /// Each ruling is a symbolic link, as that is made together with its contents.
 fn arbiter(dir: PathBuf) -> Arbiter {
-    std::sync::Arc::new(move |_, name, proposal| {
+    std::sync::Arc::new(move |Question { name, proposal, .. }| {
         _ = std::fs::create_dir(&dir);
         _ = std::os::unix::fs::symlink(proposal, dir.join(&name));
         let ruling = std::fs::read_link(dir.join(name)).map(|it| it.display().to_string());
@@ -125,7 +125,10 @@ fn server() {
     runtime.worker_threads(3).enable_all().build().unwrap().block_on(async {
         let (listener, tls) = (TcpListener::bind(listen).await.unwrap(), Tls::default());
         let (ledger, tmpfs) = (LEDGER, settings.has_proofs.then_some(tmpfs));
-        let arbiter = settings.drop_voter_after.map(|_| arbiter(dir.with_file_name("rulings")));
+        // A test gives a server an arbiter of its own by making this folder.
+        let own = Some(dir.with_extension("rulings")).filter(|folder| folder.is_dir());
+        let rulings = own.unwrap_or_else(|| dir.with_file_name("rulings"));
+        let arbiter = settings.drop_voter_after.map(|_| arbiter(rulings));
         let config =
             ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs, arbiter };
         let server = Server::start(config).await.unwrap();

@@ -3,7 +3,8 @@
 //! Log servers keep running while the store is [moved](super::store_moves), and two copies would be two
 //! arbiters. So a server reads `[checkpoints]` again from its configuration file. Until the order log
 //! shows which of two copies the nodes use, a founding needs the consent of both. A copy that is
-//! known to have been left behind settles nothing.
+//! known to have been left behind allows no founding by itself, and the new one allows none on a log
+//! that has missed the move.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_order_log::Label;
+use ledgerline_order_log::{Label, Question};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +43,8 @@ enum Move {
     /// The file names this copy, and the label does not show that the nodes use it.
     Announced(StoreCopy),
     Done(StoreCopy),
+    /// The label shows a move, and the file does not say where to. This tells the operator.
+    Unnamed(String),
 }
 
 impl ArbiterStore {
@@ -61,11 +64,22 @@ impl ArbiterStore {
         self.in_use.lock().store.clone()
     }
 
-    /// The first proposal that was made for this founding of a lane with this label.
-    pub async fn settle(&self, label: Label, name: &str, proposal: &str) -> Result<String> {
+    /// The first proposal that was made for a founding.
+    pub async fn settle(&self, question: &Question) -> Result<String> {
+        let &Question { lane, label, ref name, ref proposal, is_seconded } = question;
         let in_use = self.in_use.lock().clone();
-        Ok(match self.find_move(&in_use, label).await? {
-            Move::None => in_use.store.settle_founding(name, proposal).await?,
+        let found = self.find_move(&in_use, label).await?;
+        let newest = match &found {
+            Move::Announced(next) | Move::Done(next) => next,
+            Move::None | Move::Unnamed(_) => &in_use,
+        };
+        // The ruling by which the lane went on may be in the other copy alone.
+        if newest.store.is_label_retired(lane, label).await? {
+            return Ok(NO_AGREEMENT.into());
+        }
+        Ok(match found {
+            Move::Unnamed(warning) if !is_seconded => bail!(warning),
+            Move::None | Move::Unnamed(_) => in_use.store.settle_founding(name, proposal).await?,
             Move::Done(next) => next.store.settle_founding(name, proposal).await?,
             Move::Announced(next) => {
                 let ruling = in_use.store.settle_founding(name, proposal).await?;
@@ -89,18 +103,22 @@ impl ArbiterStore {
             if let Ok(Move::Announced(next) | Move::Done(next)) = &found {
                 _ = timeout(OLD_COPY_PATIENCE, next.store.take_foundings_from(&in_use.store)).await;
             }
-            match found {
+            let problem = match found {
                 Ok(Move::Done(next)) => {
                     tracing::info!("following the checkpoint store to {}", next.store.url());
                     *self.in_use.lock() = next;
                     return;
                 }
-                Ok(Move::None | Move::Announced(_)) => checked = label,
-                Err(error) if warning != error.to_string() => {
-                    warning = error.to_string();
-                    tracing::warn!("{warning}");
+                Ok(Move::None | Move::Announced(_)) => {
+                    checked = label;
+                    continue;
                 }
-                Err(_) => {}
+                Ok(Move::Unnamed(problem)) => problem,
+                Err(error) => error.to_string(),
+            };
+            if problem != warning {
+                tracing::warn!("{problem}");
+                warning = problem;
             }
         }
     }
@@ -123,11 +141,11 @@ impl ArbiterStore {
         {
             return Ok(Move::Done(next));
         }
-        bail!(
+        Ok(Move::Unnamed(format!(
             "the checkpoint store has moved, and this log server uses a copy that lacks {}; put \
              the new [checkpoints] into its configuration file",
             missing.join(" and ")
-        )
+        )))
     }
 
     /// What the configuration file says now, unless it is gone or is being edited.

@@ -23,7 +23,7 @@ pub(super) async fn claim(
     client: &Client,
     lane: LaneId,
     store: &CheckpointStore,
-    new_mark: u64,
+    mut new_mark: u64,
 ) -> Result<()> {
     let (address, mut label) = (store.address(), client.label(lane.0).await);
     while mark_and_address(label).1 != address
@@ -33,7 +33,15 @@ pub(super) async fn claim(
         if mark != UNMOVED {
             patiently(|| store.mark_move(mark)).await?;
         }
-        label = client.relabel(lane.0, label, Label::from(mark) << 64 | Label::from(address)).await;
+        let (left, own) = (label, Label::from(mark) << 64 | Label::from(address));
+        label = client.relabel(lane.0, left, own).await;
+        if left != 0 && label != left {
+            patiently(|| store.retire_label(lane.0, left)).await?;
+        }
+        // A rival may have replaced this very label already, and a retired one must never return.
+        if label != own {
+            new_mark = rand::random();
+        }
     }
     Ok(())
 }

@@ -300,6 +300,7 @@ impl Intake for Posts {
         }
         if turn.takes_events {
             let (pieces, runs) = self.take(&mut draft.room, turn.head, context);
+            draft.posted.cohorts = self.keys.cohorts_of(&pieces, &turn.head.state.keys);
             draft.posted.pieces = pieces;
             draft.runs.extend(runs);
         }

@@ -122,8 +122,18 @@ impl KeyTable {
         self.incomplete.iter().any(|&id| window.index_of(id).is_some())
     }
 
-    /// The likeliest cohort of a lost key, whose window ends no later than `latest`. A request that
-    /// a checkpoint has cut in two is the newest in it, and so is in the last of those.
+    fn is_incomplete(&self, cohort: u32, window: &KeyWindow) -> bool {
+        self.incomplete.contains(&cohort) && window.index_of(cohort).is_some()
+    }
+
+    /// What a batch with these pieces says as [`Pieces::cohorts`].
+    pub fn cohorts_of(&self, pieces: &[Piece], window: &KeyWindow) -> Vec<(RequestKey, u32)> {
+        let continued = pieces.iter().filter(|piece| piece.first_line > 0).map(|piece| piece.key);
+        continued.filter_map(|key| Some((key, self.find(key, window)?.0.cohort))).collect()
+    }
+
+    /// The cohort of a lost key that its batch does not name, whose window ends no later than `latest`.
+    /// Its first piece was still under way then, so it is the newest request, in the last of those.
     fn incomplete_cohort(&self, window: &KeyWindow, latest: LedgerTime) -> Option<u32> {
         let remembered = self.incomplete.iter().filter_map(|&id| window.index_of(id));
         let cohorts = remembered.map(|index| &window.cohorts()[index]);
@@ -204,7 +214,7 @@ impl KeyTable {
     /// their places, and what a checkpoint must keep.
     pub fn record(
         &mut self,
-        Pieces { retention, pieces, seals }: &Pieces,
+        Pieces { retention, pieces, seals, cohorts }: &Pieces,
         (epoch, time): (Epoch, LedgerTime),
         state: &mut LaneState,
     ) -> (Vec<Placed>, KeyRecords) {
@@ -219,7 +229,11 @@ impl KeyTable {
                 // The key may have been forgotten while this piece was on its way into the log.
                 // If it is lost instead, this piece must count once a backup brings it back.
                 _ => (self.find(key, &state.keys).map(|(entry, _)| entry.cohort)).or_else(|| {
-                    self.incomplete_cohort(&state.keys, *retention.ends_for(piece, time).end())
+                    let latest = *retention.ends_for(piece, time).end();
+                    match cohorts.iter().find(|(named, _)| *named == key) {
+                        Some(&(_, id)) => self.is_incomplete(id, &state.keys).then_some(id),
+                        None => self.incomplete_cohort(&state.keys, latest),
+                    }
                 }),
             };
             if let Some(cohort) = cohort {

@@ -241,6 +241,8 @@ pub struct Pieces {
     pub pieces: Vec<Piece>,
     /// The requests that end with this batch.
     pub seals: Vec<Seal>,
+    /// The cohort of each request that an earlier batch has begun, for a replica that has lost its key.
+    pub cohorts: Vec<(RequestKey, u32)>,
 }
 
 impl Pieces {

@@ -68,6 +68,12 @@ impl Pieces {
         out.put_list(&self.pieces, |out, piece| piece.write(out));
         out.put_list(&self.seals, |out, seal| seal.write(out));
         out.put_number(self.retention.most_traces.into());
+        if !self.cohorts.is_empty() {
+            out.put_list(&self.cohorts, |out, &(key, cohort)| {
+                key.write(out);
+                out.put_number(cohort.into());
+            });
+        }
     }
 
     /// Decodes one from all that is left in `reader`. Older builds wrote less at the end.
@@ -76,7 +82,10 @@ impl Pieces {
         let pieces = reader.list(Piece::read)?;
         let seals = if reader.is_empty() { Vec::new() } else { reader.list(Seal::read)? };
         let most_traces = if reader.is_empty() { 0 } else { reader.number()? };
-        Ok(Pieces { retention: Retention { window_ms, grace_ms, most_traces }, pieces, seals })
+        let read_cohort = |reader: &mut Reader| Ok((RequestKey::read(reader)?, reader.number()?));
+        let cohorts = if reader.is_empty() { Vec::new() } else { reader.list(read_cohort)? };
+        let retention = Retention { window_ms, grace_ms, most_traces };
+        Ok(Pieces { retention, pieces, seals, cohorts })
     }
 }
 

@@ -14,17 +14,24 @@ fn first_piece(key: u64, is_keyed: bool) -> Piece {
 /// Returns whether a replica that has lost all of `saved` agrees with one that has not.
 fn agree(saved: &[(u64, Piece)], split: usize) -> bool {
     let retention = Retention { window_ms: 600_000, grace_ms: 60_000, most_traces: 0 };
-    let order = |table: &mut KeyTable, state: &mut LaneState, (time_ms, piece), epoch| {
-        let pieces = Pieces { retention, pieces: vec![piece], seals: Vec::new() };
-        table.record(&pieces, (Epoch(epoch), LedgerTime(time_ms)), state).1
+    let cut = |leader: &KeyTable, state: &LaneState, (time_ms, piece): (u64, Piece)| {
+        let (cohorts, mut logged) = (leader.cohorts_of(&[piece], &state.keys), Vec::new());
+        Pieces { retention, pieces: vec![piece], seals: Vec::new(), cohorts }.write(&mut logged);
+        (LedgerTime(time_ms), Pieces::read(&mut Reader(&logged)).unwrap())
     };
+    let order = |table: &mut KeyTable,
+                 state: &mut LaneState,
+                 (time, pieces): &(_, Pieces),
+                 epoch| { table.record(pieces, (Epoch(epoch), *time), state).1 };
     let (mut whole, mut state) = (KeyTable::new(LaneId(0)), LaneState::empty(LaneId(0)));
     for (&piece, epoch) in saved.iter().zip(1..) {
-        order(&mut whole, &mut state, piece, epoch);
+        let batch = cut(&whole, &state, piece);
+        order(&mut whole, &mut state, &batch, epoch);
     }
     let incomplete = state.keys.cohorts().iter().map(|cohort| cohort.id).collect();
     let mut lacking = KeyTable { incomplete, ..KeyTable::new(LaneId(0)) };
     let rest = (saved[saved.len() - 1].0, Piece { first_line: 1, ..saved[split].1 });
+    let rest = &cut(&whole, &state, rest);
     order(&mut lacking, &mut state.clone(), rest, 9) == order(&mut whole, &mut state, rest, 9)
 }
 
@@ -37,9 +44,7 @@ fn they_agree_on_a_request_that_a_checkpoint_has_cut_in_two() {
     }
 }
 
-/// An expected failure: see the README's known issues.
 #[test]
-#[should_panic(expected = "the ledger halts")]
 fn they_agree_on_an_older_request_that_is_taken_up_again() {
     let saved = [(0, first_piece(1, true)), (100_000, first_piece(2, true))];
     assert!(agree(&saved, 0), "the ledger halts");

@@ -66,6 +66,19 @@ pub async fn shutdown_signal() {
     }
 }
 
+/// As [`shutdown_signal`], for a process of a cluster, which from this call on outlives SIGHUP. The
+/// kernel sends that to a paused process whose parent exits, and it would end without a word.
+pub(crate) fn shutdown_of_a_service() -> impl Future<Output = ()> {
+    if let Ok(mut hang_ups) = signal(SignalKind::hangup()) {
+        tokio::spawn(async move {
+            while hang_ups.recv().await.is_some() {
+                tracing::warn!("ignoring SIGHUP; stop this process with SIGTERM");
+            }
+        });
+    }
+    shutdown_signal()
+}
+
 /// Printing panics if the disk is full, or once the reader has gone, as `head` does. Letting SIGPIPE
 /// end the process would skip a command's cleaning up, and would let a broken socket end a node.
 async fn until_printing_fails(

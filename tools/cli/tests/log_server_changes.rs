@@ -245,6 +245,14 @@ impl Drop for Cluster {
 }
 
 #[test]
+fn log_servers_and_nodes_outlive_a_hang_up() {
+    let mut cluster = Cluster::serving();
+    cluster.signal("-HUP", &["log0", "log1", "node0"]);
+    cluster.takes_events();
+    assert!(cluster.running.values_mut().all(|child| child.try_wait().unwrap().is_none()));
+}
+
+#[test]
 fn replacing_every_disk_as_fast_as_the_probes_allow_loses_nothing() {
     let mut cluster = Cluster::new();
     // A rollout may wait for the log servers of a new ledger before it starts the nodes.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, LogServerConfig};
 
-use crate::shutdown_signal;
+use crate::process::shutdown_of_a_service;
 
 /// An append is many short steps. With threads to spare, each step would wake another one.
 const LANES_PER_THREAD: usize = 4;
@@ -43,7 +43,7 @@ impl LogServer {
                 Some(&self.config),
                 &self.name,
                 listener,
-                shutdown_signal(),
+                shutdown_of_a_service(),
             )
             .await
         };

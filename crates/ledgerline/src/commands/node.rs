@@ -7,7 +7,8 @@ use anyhow::ensure;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 
-use crate::{Application, shutdown_signal};
+use crate::Application;
+use crate::process::shutdown_of_a_service;
 
 /// Which node to run.
 #[derive(Debug, clap::Args)]
@@ -51,7 +52,7 @@ impl Node {
         }
         #[cfg(feature = "mimalloc")]
         crate::memory::stay_within(node.memory());
-        node.run(shutdown_signal()).await
+        node.run(shutdown_of_a_service()).await
     }
 }
 

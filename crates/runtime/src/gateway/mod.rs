@@ -4,6 +4,7 @@
 //! gateway lasts as long as the process, and so do its tickets and metrics.
 
 mod allowance;
+mod checkpoints;
 mod clocks;
 mod listening;
 mod outputs;
@@ -55,9 +56,6 @@ use crate::topics::{Logs, Producers};
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
 const RESULT_PATIENCE: Duration = Duration::from_secs(30);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
-const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
-/// A request for a checkpoint is told why it waits after this long, if its upload fails.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
@@ -353,30 +351,6 @@ impl Gateway {
             }
         }
         Err(Failure::Unavailable("the ledger is stalled; `status` says what it waits for".into()))
-    }
-
-    /// Waits for a complete checkpoint that includes every result seen before the call.
-    pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
-        let wanted = self.read(&[]).await?.epoch;
-        let began = Instant::now();
-        let mut newest = self.newest_complete.subscribe();
-        while began.elapsed() < CHECKPOINT_PATIENCE {
-            let want = |running: &Running| {
-                running.inputs.send(Input::WantCheckpoint(wanted));
-                running.checkpoint_store.upload_failure()
-            };
-            let failure = self.with_replica(want).await?;
-            let complete = newest.wait_for(|&epoch| epoch >= wanted);
-            if let Ok(Ok(epoch)) = timeout(WANT_CHECKPOINT_INTERVAL, complete).await {
-                return Ok(*epoch);
-            }
-            if let Some(failure) = failure.filter(|_| began.elapsed() > UPLOAD_PATIENCE) {
-                return Err(Failure::Unavailable(format!("the checkpoint is delayed: {failure}")));
-            }
-        }
-        Err(Failure::Unavailable(format!(
-            "no checkpoint was completed within {CHECKPOINT_PATIENCE:?}; check the checkpoint store"
-        )))
     }
 
     /// Waits for a checkpoint of the epochs that are done here, so that the next start need not run

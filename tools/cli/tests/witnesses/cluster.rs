@@ -68,7 +68,7 @@ impl Cluster {
     }
 
     /// The command line by which `local up` and `local down` know a node or a log server.
-    fn signature(&self, name: &str) -> Vec<OsString> {
+    pub fn signature(&self, name: &str) -> Vec<OsString> {
         let role = if LOGS.contains(&name) { "log-server" } else { "node" };
         let config = self.path("ledgerline.toml").canonicalize().unwrap();
         vec![role.into(), "--config".into(), config.into(), "--name".into(), name.into()]

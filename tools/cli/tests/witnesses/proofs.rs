@@ -98,6 +98,27 @@ fn folders_that_a_move_left_behind_with_their_notes_wait_for_their_only_witness(
 }
 
 #[test]
+fn a_node_that_ran_through_a_later_timeline_does_not_go_on_with_the_old_servers() {
+    let (cluster, [node, sibling]) = (Cluster::start(0), NODES);
+    cluster.stop(&NODES);
+    let output = cluster.path("watched.log");
+    let mut command = cluster.command();
+    command.args(cluster.signature(node)).stderr(fs::File::create(&output).unwrap());
+    let mut child = command.spawn().unwrap();
+    std::thread::spawn(move || child.wait());
+    cluster.transfer(node, "first");
+    let Deposition::Reading(old) = cluster.deposition(node) else { panic!("it reads") };
+
+    cluster.kill(&LOGS);
+    // This is what nodes record that have gone on elsewhere, without this one.
+    block_on(cluster.store().end_timeline(old[0])).unwrap();
+    eventually("it notices", || fs::read_to_string(&output).unwrap().contains("resumed on log"));
+    cluster.launch(&[&LOGS[..], &[sibling]].concat());
+    cluster.transfer(node, "second");
+    assert_ne!(cluster.deposition(node), Deposition::Reading(old));
+}
+
+#[test]
 fn with_a_zone_down_the_other_log_servers_can_lose_power_in_turn() {
     let (cluster, [node, dead]) = (Cluster::start(0), NODES);
     cluster.lose_replica(dead);

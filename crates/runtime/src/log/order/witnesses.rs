@@ -39,6 +39,7 @@ const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
 const SIBLING_POLL: Duration = Duration::from_millis(250);
 /// A long wait is for a dead node, so the polls are a quarter of it apart, up to this.
 const SLOWEST_SIBLING_POLL: Duration = Duration::from_secs(2);
+const ENDED_POLL: Duration = Duration::from_secs(2);
 const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
                          until it has been checked against Kafka and the checkpoint store; bring \
                          back every results partition and the store, as \"When old disks come back\" \
@@ -142,6 +143,7 @@ impl Witnesses {
                 }
                 position = resumption => vec![position],
                 () = self.until_resumed() => Vec::new(),
+                () = self.until_left_behind() => Vec::new(),
             };
             self.checked.send_replace(BTreeSet::new());
             self.judged.send_replace(BTreeSet::new());
@@ -156,6 +158,23 @@ impl Witnesses {
         let lanes = self.setup.identity.layout.lanes_of(self.setup.shard);
         let resumes = |lane: LaneId| Box::pin(self.client.await_new_timeline(lane.0, &judged));
         select_all(lanes.map(resumes)).await;
+    }
+
+    /// Returns once the store shows that a lane has gone on in a timeline which this node cannot
+    /// reach. It would otherwise take up the old one, should the old servers return with their proofs.
+    async fn until_left_behind(&self) {
+        let Setup { identity, shard, checkpoint_store, .. } = &*self.setup;
+        loop {
+            sleep(ENDED_POLL).await;
+            if !identity.layout.lanes_of(*shard).all(|lane| self.client.reaches_leader(lane.0))
+                && let Ok(ended) = checkpoint_store.ended_timelines().await
+                && !self.judged.borrow().is_disjoint(&ended)
+            {
+                return tracing::warn!(
+                    "a lane has resumed on log servers that this node cannot reach"
+                );
+            }
+        }
     }
 
     async fn are_lanes_dealt_anew(&self) -> Result<bool> {

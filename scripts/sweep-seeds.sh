@@ -14,7 +14,7 @@ run_seed() {
   local lists=("reconfigure change-lanes - -" "expiry resends - -" "pages scopes scopes - -" "indexes - -"
     "outputs -" "timers -" "native -" "builds - -" "liveness - - -" "wrong-clock - - - -")
   [[ $simulator != *-cluster ]] || lists=("pages scopes - -" "indexes - -" "native -" "small-limits -"
-    "liveness liveness zones backup change-lanes zones,backup zones,change-lanes backup,change-lanes zones,backup,change-lanes -")
+    "liveness liveness zones backup change-lanes zones,backup zones,change-lanes backup,change-lanes zones,backup,change-lanes change-log change-log,change-lanes -")
   local dice flags=() list choices choice output
   dice=$(sha256sum <<<"$1")
   for list in "${lists[@]}"; do

@@ -60,6 +60,9 @@ struct Arguments {
     /// Keeps a backup, and restores new ledgers from what it holds at random moments of the storm.
     #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
     backup: bool,
+    /// After the storm, changes the log servers and moves the store, also beside a dropped voter.
+    #[arg(long, conflicts_with_all = ["flawed", "liveness", "zones", "backup"])]
+    change_log: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

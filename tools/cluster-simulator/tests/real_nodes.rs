@@ -126,6 +126,18 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 }
 
 #[test]
+fn no_record_is_lost_while_log_servers_change_and_the_store_moves_beside_a_dropped_voter() {
+    let text = simulate(&["0..24", "--change-log", "--change-lanes"]);
+    let paths = [
+        "changes beside a dead log server",
+        "commands delayed",
+        "pairs' voters away in turn",
+        "stores moved",
+    ];
+    expect_paths(&text, &paths, 5);
+}
+
+#[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
     // With `--change-lanes`, seed 44 is the expected failure `new_backup_gets_a_gap`.
     for (seeds, mode) in [("0..50", "--pages"), ("0..50", "--native"), ("0..44", "--change-lanes")]

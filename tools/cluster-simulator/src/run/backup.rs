@@ -40,7 +40,7 @@ pub struct Followers {
 }
 
 /// Runs a command as a process of its own. It holds the outcome once it has ended.
-fn command<T: 'static>(
+pub fn command<T: 'static>(
     world: &World,
     (name, machine): (&'static str, MachineId),
     main: impl AsyncFnOnce() -> Result<T> + 'static,

@@ -201,7 +201,11 @@ impl Scenario {
 }
 
 /// What the commands `node` and `log-server` do.
-async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Result<()> {
+async fn serve(
+    scenario: &'static Scenario,
+    (config, file): (Config, Option<PathBuf>),
+    role: Role,
+) -> Result<()> {
     let (ask, asked) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
         os::wait_for_termination();
@@ -210,7 +214,7 @@ async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Resul
     let shutdown = async { drop(asked.await) };
     let (name, listener) = (role.name(), listen(&address(role.http_port())).await?);
     let Role::Node(id) = role else {
-        return log_server::run(&config, None, &name, listener, shutdown).await;
+        return log_server::run(&config, file.as_deref(), &name, listener, shutdown).await;
     };
     let flaw = scenario.flaw.filter(|_| id.replica + 1 == scenario.shapes[0].replicas);
     let mut server = Server::new(scenario.application(flaw), config, &name, listener)?;
@@ -311,13 +315,14 @@ impl World {
         witness.say(format_args!("=== {name} starts on machine {}", machine.id));
         let outcome = Arc::new(OnceLock::new());
         let told = outcome.clone();
+        let mut config = self.with_changes(scenario.config(shape, tuning, &disk), Some(index));
+        config.order_log.tmpfs = Some(tmpfs);
+        let (file, machine) = (self.write_file(index), &mut self.machines[index]);
         let id = os::spawn(machine.id, move || {
             witness.watch_process(&name);
             let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
             let runtime = runtime.expect("a runtime starts");
-            let mut config = scenario.config(shape, tuning, &disk);
-            config.order_log.tmpfs = Some(tmpfs);
-            let ended = runtime.block_on(serve(scenario, config, role));
+            let ended = runtime.block_on(serve(scenario, (config, file), role));
             runtime.shutdown_background();
             witness.say(format_args!("=== {name} ends with {ended:?}"));
             let _ = told.set(ended.map_err(|error| format!("{error:#}")));

@@ -8,6 +8,7 @@ mod disks;
 mod faults;
 mod kafka;
 mod liveness;
+mod log_changes;
 mod machines;
 mod native_topics;
 mod object_store;
@@ -49,6 +50,7 @@ pub struct World {
     machines: Vec<Machine>,
     bucket: Bucket,
     followers: backup::Followers,
+    log_changes: log_changes::LogChanges,
     kafka: Kafka,
     clients: Clients,
     history: History,
@@ -86,6 +88,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             machines: machines::all(scenario),
             bucket: Bucket::default(),
             followers: Default::default(),
+            log_changes: Default::default(),
             kafka: Kafka::new(scenario.brokers, seed),
             clients: Clients::default(),
             history,

@@ -2,7 +2,8 @@
 //!
 //! It also keeps the past, for the audit. The bucket `ever` has every object that was ever written,
 //! and `past-N` is the bucket as it was just before its Nth manifest was written. The bucket `backup`
-//! is far away, and `disaster-N` is what it held at some moment.
+//! is far away, and `disaster-N` is what it held at some moment. `unmoved` is another name of the
+//! ledger's bucket until the store moves, and from then on the copy that was left behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -21,6 +22,7 @@ use super::{World, listen, world};
 
 pub const PORT: u16 = 9_000;
 pub const BUCKET: &str = "ledger";
+pub const UNMOVED: &str = "unmoved";
 pub const EVER: &str = "ever";
 pub const PAST: &str = "past-";
 pub const BACKUP: &str = "backup";
@@ -35,6 +37,7 @@ type Objects = BTreeMap<String, (Bytes, Duration)>;
 #[derive(Default)]
 pub struct Bucket {
     pub objects: Objects,
+    pub left: Option<Objects>,
     pub ever: Objects,
     pub past: Vec<Objects>,
     pub backup: Objects,
@@ -66,7 +69,7 @@ async fn answer(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Re
     let query = url.query_pairs().into_owned().collect();
     let request = Request { method, bucket: bucket.into(), key: key.into(), query, headers, body };
     let (is_backup, latency) = match bucket {
-        BUCKET => (false, world(|world| world.scenario.store_latency)),
+        BUCKET | UNMOVED => (false, world(|world| world.scenario.store_latency)),
         BACKUP => (true, BACKUP_LATENCY),
         _ => return world(|world| world.bucket.read_past(&request)),
     };
@@ -92,9 +95,13 @@ async fn answer(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Re
 impl World {
     fn serve_object(&mut self, request: Request) -> Response {
         let (Request { key, body, bucket: name, .. }, bucket) = (&request, &mut self.bucket);
-        let is_own = name == BUCKET;
+        let is_own = name == BUCKET || name == UNMOVED && bucket.left.is_none();
         bucket.requests += u64::from(is_own);
-        let objects = if is_own { &mut bucket.objects } else { &mut bucket.backup };
+        let objects = match &mut bucket.left {
+            _ if is_own => &mut bucket.objects,
+            Some(left) if name == UNMOVED => left,
+            _ => &mut bucket.backup,
+        };
         let is_create = request.headers.contains_key(header::IF_NONE_MATCH);
         match request.method {
             Method::PUT if is_create && objects.contains_key(key) => {

@@ -179,6 +179,14 @@ async fn add_lanes(
         return Ok(());
     }
     world(World::doubt_log_servers);
+    if world(|world| world.scenario.changes_log && world.dice.one_in(3)) {
+        let (config, running, layout) = (config.clone(), running.clone(), next.layout.clone());
+        let repeat = async move || {
+            let store = CheckpointStore::open(&config.checkpoints)?;
+            order::add_lanes(&config, &store, &running, &layout).await
+        };
+        world(|world| world.delay_command(repeat));
+    }
     let add = async {
         let store = CheckpointStore::open(&config.checkpoints)?;
         order::add_lanes(config, &store, running, &next.layout).await?;

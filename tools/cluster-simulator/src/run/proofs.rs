@@ -16,7 +16,7 @@ pub const RESUMED: &str = "order logs resumed";
 /// Longer than a log server's stop can take.
 const STOP_PATIENCE_MS: u64 = 15_000;
 /// Longer than the lanes take to drop a dead voter.
-const DROPPED_WITHIN_MS: u64 = 25_000;
+pub const DROPPED_WITHIN_MS: u64 = 25_000;
 
 /// Restarts some of the log servers that run, at once, and then expects `progress`. Each is killed,
 /// or is stopped cleanly. No lane may be founded again for that.

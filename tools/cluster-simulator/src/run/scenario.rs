@@ -45,6 +45,8 @@ pub struct Scenario {
     pub has_zones: bool,
     /// Whether followers keep a backup. See `backup.rs`.
     pub has_backup: bool,
+    /// Whether the log servers change and the store moves. See `log_changes.rs`.
+    pub changes_log: bool,
     /// With none, all events are posted, unless there are native topics.
     pub brokers: usize,
     /// Whether the nodes take events from Kafka clients themselves.
@@ -135,6 +137,7 @@ impl Scenario {
         let log_servers = if liveness && log_servers == 0 { 5 } else { log_servers };
         let has_zones = arguments.zones;
         let log_servers = if has_zones { dice.pick(&[3, 3, 5, 6]) } else { log_servers };
+        let log_servers = if arguments.change_log { 3 } else { log_servers };
         let mut shapes = draw_shapes(dice, log_servers == 0);
         if has_zones || liveness && !dice.one_in(4) {
             shapes.iter_mut().for_each(|shape| shape.replicas = shape.replicas.max(2));
@@ -179,9 +182,14 @@ impl Scenario {
             log_servers,
             has_zones,
             has_backup: arguments.backup,
+            changes_log: arguments.change_log,
             brokers,
             has_native_topics: arguments.native,
-            may_stall: !without_faults || flaw.is_some() || liveness || has_zones,
+            may_stall: !without_faults
+                || flaw.is_some()
+                || liveness
+                || has_zones
+                || arguments.change_log,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),
             idempotency_window,

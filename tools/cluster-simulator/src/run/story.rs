@@ -21,7 +21,7 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
-use super::{World, audit, backup, kafka, liveness, object_store, proofs, world};
+use super::{World, audit, backup, kafka, liveness, log_changes, object_store, proofs, world};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -65,6 +65,9 @@ pub async fn tell() {
     } else {
         weather_storm(scenario).await;
         do_without_replicas(scenario).await;
+    }
+    if scenario.changes_log {
+        log_changes::tell().await;
     }
     finish(scenario).await;
     world(|world| world.check_foundings());

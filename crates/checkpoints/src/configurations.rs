@@ -114,13 +114,21 @@ impl CheckpointStore {
     /// As [`Self::current_identity`], once the manifests are [mended](Self::mend_manifests). No replica
     /// can run in a configuration whose successor has batches in the order log.
     pub async fn identity_to_run(&self) -> Result<Identity> {
-        self.identity_in(self.mend_manifests().await?.configuration).await
+        let mut configuration = self.mend_manifests().await?.configuration;
+        if self.proposal_after(configuration).await.is_ok_and(|next| next.is_some())
+            && self.put_back_lost_documents().await?
+        {
+            configuration = self.mend_manifests().await?.configuration;
+        }
+        self.identity_in(configuration).await
     }
 
     /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
     /// running `configuration`'s, and refuse its format.
     pub async fn raise_format(&self, configuration: u32) -> Result<()> {
-        self.objects.raise_format(IDENTITY).await?;
+        if self.objects.raise_format(IDENTITY).await? {
+            self.copy_documents(true).await?;
+        }
         // Reading an identity renews its spare, which must not bring the earlier format back.
         self.identity_in(0).await?;
         if configuration > 0 {
@@ -133,6 +141,12 @@ impl CheckpointStore {
     /// The open or approved proposal that follows `configuration`, if there is one.
     pub async fn proposal_after(&self, configuration: u32) -> Result<Option<Proposal>> {
         Ok(self.find_proposal(configuration).await?.1)
+    }
+
+    /// As [`Self::proposal_after`], for a node that polls. It does not ask for the copy of each
+    /// proposal that is not there, and leaves a lost one to the patrol.
+    pub async fn poll_proposal_after(&self, configuration: u32) -> Result<Option<Proposal>> {
+        Ok(self.search_proposals(configuration, false).await?.1)
     }
 
     /// The first identity, and that of every proposal, whatever became of it. The oldest comes first.
@@ -207,12 +221,23 @@ impl CheckpointStore {
     /// The first number after `configuration` that is not cancelled, with its proposal if it is
     /// taken.
     async fn find_proposal(&self, configuration: u32) -> Result<(u32, Option<Proposal>)> {
+        self.search_proposals(configuration, true).await
+    }
+
+    async fn search_proposals(
+        &self,
+        configuration: u32,
+        with_copies: bool,
+    ) -> Result<(u32, Option<Proposal>)> {
         let mut number = configuration + 1;
         loop {
-            let Some(proposal) = self.objects.find::<Proposal>(&proposal_path(number)).await?
-            else {
-                return Ok((number, None));
+            let path = proposal_path(number);
+            let found = match with_copies {
+                true => self.objects.get(&path).await?,
+                false => self.objects.get_one(&path).await?,
             };
+            let Some(bytes) = found else { return Ok((number, None)) };
+            let proposal: Proposal = self.objects.decode(&path, &bytes)?;
             if proposal.is_sound() && self.verdict(number).await? != Some(Verdict::Cancelled) {
                 return Ok((number, Some(proposal)));
             }

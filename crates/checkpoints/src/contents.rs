@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::answers::{PUBLISHED_ENDS, RERUNS};
+use super::copies::copies_of;
 use super::layer::{LayerName, overlap};
 use super::losses::LOSSES;
 use super::manifest::manifest_path;
@@ -22,7 +23,6 @@ use super::part::PartRecord;
 use super::pin::Pin;
 use super::plan::{Layer, cheapest, cut};
 use super::row_file::RowFile;
-use super::topics::copies_of;
 use super::{
     CONFIGURATIONS, CheckpointStore, Files, IDENTITY, LAYERS, MANIFESTS, Manifest, PARTS, Result,
     cases, document,
@@ -79,7 +79,10 @@ impl DataFile {
     /// Where a ledger's own store has a second copy of it, if any.
     pub fn spare(&self) -> Option<String> {
         let [_, spare] = copies_of(&self.path);
-        self.path.ends_with(".topics").then_some(spare)
+        [".topics", ".results", ".keys"]
+            .iter()
+            .any(|kind| self.path.ends_with(kind))
+            .then_some(spare)
     }
 
     /// Reads all of it, and checks every byte.

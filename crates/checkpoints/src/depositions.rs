@@ -3,6 +3,7 @@
 //! ```text
 //! depositions/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
 //! depositions/gathered.json      copies of those, which spare each node a request for every other
+//! deposed/NODE.txt               says that the node has made one, so that a lost one is missed
 //! ```
 
 use std::collections::BTreeMap;
@@ -74,10 +75,14 @@ fn path(node: &str, number: u64) -> String {
     format!("{DEPOSITIONS}/{node}/{number:020}.json")
 }
 
+fn mark_path(node: &str) -> String {
+    format!("deposed/{node}.txt")
+}
+
 impl CheckpointStore {
     /// A node's latest deposition, with the last epoch that it had run by then. One that has never
     /// read, or not since `accepted_losses` became what it is, has nothing to say. One whose deposition
-    /// is corrupt may have read anything.
+    /// is lost or corrupt may have read anything.
     pub async fn deposition(
         &self,
         node: &str,
@@ -85,7 +90,7 @@ impl CheckpointStore {
     ) -> Result<(Deposition, Epoch)> {
         loop {
             let Some(number) = self.deposition_numbers(node).await?.pop() else {
-                return Ok(NOTHING);
+                return Ok(self.objects.get(&mark_path(node)).await?.map_or(NOTHING, |_| ANYTHING));
             };
             return match self.objects.find::<Document>(&path(node, number)).await {
                 Ok(None) => continue,
@@ -180,6 +185,11 @@ impl CheckpointStore {
             // The number may have been free only because a later writer had deleted it.
             numbers = self.deposition_numbers(node).await?;
             if is_ours && numbers.pop_if(|last| *last == number).is_some() {
+                if self.objects.get(&mark_path(node)).await?.is_none() {
+                    self.objects
+                        .put(&mark_path(node), "It has made a deposition.\n".into())
+                        .await?;
+                }
                 return self
                     .objects
                     .delete(numbers.iter().map(|&it| path(node, it)).collect())

@@ -86,14 +86,15 @@ impl Objects {
     }
 
     /// Gives a document that holds an identity this release's format, and leaves its content as it is.
-    pub async fn raise_format(&self, path: &str) -> Result<()> {
+    /// Says whether it had an earlier one.
+    pub async fn raise_format(&self, path: &str) -> Result<bool> {
         let bytes = self.get(path).await?.ok_or_else(|| self.missing(path))?;
         let Envelope { version, content, .. } = self.unwrap(path, &bytes)?;
         if version < LEDGER_FORMAT {
             tracing::info!("raising {} to format {LEDGER_FORMAT}", self.locate(path));
             self.put(path, encode_identity(&content)).await?;
         }
-        Ok(())
+        Ok(version < LEDGER_FORMAT)
     }
 
     /// A document that may not be there.

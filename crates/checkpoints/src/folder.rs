@@ -63,19 +63,24 @@ pub(super) fn sync(folder: &Path) -> io::Result<()> {
 /// `LocalFileSystem` writes `name#1` and then renames it. If its process is killed in between, the
 /// file stays, and no listing shows it.
 pub(super) fn sweep(folder: &Path, before: SystemTime) -> io::Result<()> {
+    // In these folders, the store's own names begin with an epoch or a random id.
+    sweep_named(folder, before, |name| name.get(..16).is_some_and(|start| is_number(start, 16, 16)))
+}
+
+/// As [`sweep`], in a folder whose documents are named after nodes, shards or lanes.
+pub(super) fn sweep_documents(folder: &Path, before: SystemTime) -> io::Result<()> {
+    sweep_named(folder, before, |name| name.ends_with(".json"))
+}
+
+fn sweep_named(folder: &Path, before: SystemTime, is_own: fn(&str) -> bool) -> io::Result<()> {
+    let is_half_written = |(name, end): (&str, &str)| is_own(name) && end.parse::<u64>().is_ok();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if is_half_written(&entry.file_name().to_string_lossy())
+        if entry.file_name().to_string_lossy().rsplit_once('#').is_some_and(is_half_written)
             && entry.metadata()?.modified()? < before
         {
             fs::remove_file(entry.path())?;
         }
     }
     Ok(())
-}
-
-/// In every folder that is swept, the store's own names begin with an epoch or a random id.
-fn is_half_written(name: &str) -> bool {
-    name.get(..16).is_some_and(|start| is_number(start, 16, 16))
-        && name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok())
 }

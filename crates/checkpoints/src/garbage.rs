@@ -13,18 +13,24 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Epoch, ShardId};
 
+use super::copies::copy_of;
 use super::handovers::{self, MOST_CHECKPOINTS_AFTER};
 use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
 use super::pin::Pin;
-use super::{CheckpointStore, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result, TAILS};
+use super::samples::SAMPLES;
+use super::{
+    CheckpointStore, DATA, LAYERS, MANIFESTS, MARKS, Manifest, PARTS, PINS, RELEASED, Result,
+    TAILS, folder,
+};
 
 /// How much the checkpoint store keeps.
 #[derive(Clone, Copy, Debug)]
@@ -103,7 +109,22 @@ impl CheckpointStore {
         {
             self.objects.sweep(folder, survey.stale_before).await?;
         }
+        if shard.0 == 0 {
+            self.sweep_small_files(&survey).await?;
+        }
         Ok(Collected { oldest: survey.oldest, files, bytes })
+    }
+
+    async fn sweep_small_files(&self, survey: &Survey) -> Result<()> {
+        let before = survey.stale_before;
+        for folder in [PARTS, LAYERS] {
+            self.objects.sweep(&copy_of(folder), before).await?;
+        }
+        for name in [SAMPLES, MARKS, RELEASED] {
+            let sweep = move |path: PathBuf| folder::sweep_documents(&path, before);
+            self.objects.in_folder("clean", name, sweep).await?;
+        }
+        self.delete_old_marks(&survey.oldest.checkpoint).await
     }
 
     /// The checkpoint before which nothing needs the order log, unless that is `known` or older.

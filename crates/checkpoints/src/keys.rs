@@ -71,7 +71,7 @@ impl CheckpointStore {
             files.extend(part.keys.into_iter().filter(is_needed).map(|file| (name.to, file)));
         }
         let read = |(epoch, file): (Epoch, KeysFile)| async move {
-            match self.objects.get_range(&file.path, file.range.clone()).await {
+            match self.objects.get_checked(&file.path, file.range.clone(), file.checksum).await {
                 Err(error) if error.is_damage() => {
                     tracing::warn!("{error}");
                     Ok((epoch, file, None))
@@ -84,10 +84,6 @@ impl CheckpointStore {
             let Some(bytes) = bytes else { continue };
             let (objects, spares) = (self.objects.clone(), self.spares.clone());
             let add = move || {
-                if xxh3_64(&bytes) != file.checksum {
-                    tracing::warn!("{}", objects.corrupt(&file.path, "it fails its checksum"));
-                    return Ok(keys);
-                }
                 add_to(&mut keys, &bytes).map_err(|error| objects.corrupt(&file.path, error))?;
                 spares.lock().keys.keep(epoch, &file.path, &bytes);
                 Ok(keys)
@@ -178,7 +174,7 @@ pub(super) fn write_keys(
     keys: &[KeyRecords],
 ) -> Result<Vec<KeysFile>> {
     let send = |(file, content): (KeysFile, Vec<u8>)| {
-        uploads.send(file.path.clone(), content.into()).map(|()| file)
+        uploads.send_twice(&file.path, content.into()).map(|()| file)
     };
     keys_files(name, keys).map(send).collect()
 }

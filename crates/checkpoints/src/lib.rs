@@ -15,6 +15,7 @@
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
 //! data/SLOTS/    row files, results files, key files, and the catalogs and producers of topics
+//! copies/        a second copy of each document that nothing else could stand in for
 //! topics/        the records of native topics, in segments
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
@@ -63,6 +64,7 @@ mod columns;
 mod configurations;
 mod contents;
 mod coordinators;
+mod copies;
 mod credentials;
 mod damage;
 mod defaults;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{LaneState, Partition, StreamTopic};
+use ledgerline_protocol::{Checkpoint, LaneState, Partition, StreamTopic};
 use ledgerline_publisher::Marks;
 
 use super::objects::REQUESTS_AT_ONCE;
@@ -76,6 +76,22 @@ impl CheckpointStore {
         Ok(BTreeMap::from_iter(all).into_iter().collect())
     }
 
+    /// Deletes the documents from before the lanes of the `oldest` kept checkpoint were dealt, once
+    /// each of those lanes has its own.
+    pub(super) async fn delete_old_marks(&self, oldest: &Checkpoint) -> Result<()> {
+        let dealt_in = oldest.lanes.first().map_or(0, |lane| lane.dealt_in);
+        if dealt_in == 0 || self.marks.lock().is_empty() {
+            return Ok(());
+        }
+        let listed = self.objects.list(MARKS).await?;
+        let mut paths = Vec::from_iter(listed.into_iter().map(|object| object.path));
+        if oldest.lanes.iter().all(|lane| paths.contains(&path(lane))) {
+            paths.retain(|path| deal_of(path).is_some_and(|deal| deal < dealt_in));
+            self.objects.delete(paths).await?;
+        }
+        Ok(())
+    }
+
     /// Notes a partition's marks for the next [`CheckpointStore::save_marks`] of this checkpoint
     /// store or a clone.
     pub fn note_marks(&self, state: &LaneState, partition: Partition, marks: Marks) {
@@ -105,4 +121,10 @@ fn path(&LaneState { lane, dealt_in, .. }: &LaneState) -> String {
         0 => format!("{MARKS}/{lane}.json"),
         _ => format!("{MARKS}/{lane}-since-{dealt_in}.json"),
     }
+}
+
+fn deal_of(path: &str) -> Option<u32> {
+    let name = path.strip_prefix(MARKS)?.strip_prefix('/')?.strip_suffix(".json")?;
+    let (lane, deal) = name.split_once("-since-").unwrap_or((name, "0"));
+    lane.parse::<u16>().and(deal.parse()).ok()
 }

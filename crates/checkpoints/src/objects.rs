@@ -158,8 +158,8 @@ impl Objects {
         self.locations.iter().map(move |it| Self { locations: alone(it), ..self.clone() })
     }
 
-    /// A whole object, or `None` if there is none.
-    pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+    /// As [`Self::get`], without regard to any [copy](super::copies).
+    pub async fn get_one(&self, path: &str) -> Result<Option<Bytes>> {
         let get = (self.holder(path))
             .request(path, |store, path| async move { store.get(&path).await?.bytes().await });
         match get.await {
@@ -210,13 +210,13 @@ impl Objects {
         })
     }
 
-    /// Writes an object durably, all or nothing.
-    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+    /// As [`Self::put`], without regard to any copy.
+    pub async fn put_one(&self, path: &str, bytes: Bytes) -> Result<()> {
         let put = self.request(path, |store, at| async move { store.put(&at, bytes.into()).await });
         put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
     }
 
-    /// As [`Self::put`], taking turns with other large files.
+    /// As [`Self::put_one`], taking turns with other large files.
     pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
         if let Some(parcel) = self.parcel.clone() {
             let path = path.to_owned();
@@ -227,13 +227,11 @@ impl Objects {
             let written = spawn_blocking(move || folder::write(&file, &bytes)).await;
             return written.map_err(|error| self.unavailable("write", path, error));
         }
-        self.put(path, bytes).await
+        self.put_one(path, bytes).await
     }
 
-    /// Writes an object unless there is one, and returns what it then holds.
-    ///
-    /// Callers compare contents, since a retried request can collide with its own first try.
-    pub async fn create(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
+    /// As [`Self::create`], without regard to any copy.
+    pub async fn create_one(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
         let payload: object_store::PutPayload = bytes.clone().into();
         let put = self.request(path, |store, path| async move {
             store.put_opts(&path, payload, PutMode::Create.into()).await
@@ -242,7 +240,7 @@ impl Objects {
             Ok(_) => Ok(bytes),
             Err(error @ object_store::Error::AlreadyExists { .. }) => {
                 self.settle(path.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
-                self.get(path).await?.ok_or_else(|| self.unavailable("write", path, error))
+                self.get_one(path).await?.ok_or_else(|| self.unavailable("write", path, error))
             }
             Err(error) => Err(self.unavailable("write", path, error)),
         }
@@ -348,8 +346,8 @@ impl Objects {
         self.request("", find).await.map_err(|error| self.unavailable("list", "", error))
     }
 
-    /// Deletes those of these objects that are there.
-    pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
+    /// As [`Self::delete`], without regard to any copies.
+    pub async fn delete_each(&self, paths: Vec<String>) -> Result<()> {
         let deletions = stream::iter(paths).map(|path| async move {
             if let Some(file) = self.in_a_folder(&path) {
                 let deleted = spawn_blocking(move || folder::delete(&file)).await;

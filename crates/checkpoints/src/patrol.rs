@@ -25,6 +25,7 @@ pub struct Patrol {
     rows: Pass,
     spares: Pass,
     results: Pass,
+    has_copied_documents: bool,
 }
 
 /// The paths that are yet to be read. Their order is random, so that a node that restarts often
@@ -70,7 +71,7 @@ impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
         let (rows, spares, results) = Default::default();
-        Patrol { store: self.clone(), slots, rows, spares, results }
+        Patrol { store: self.clone(), slots, rows, spares, results, has_copied_documents: false }
     }
 
     /// What is wrong with results that a retry may ask for, as far as this node's patrol has seen.
@@ -98,8 +99,21 @@ impl Patrol {
     /// `own`, the checkpoint that this node has reached.
     pub async fn step(&mut self, own: Stamp, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
         let mended = self.store.mend_from_spares(own, &mut self.spares, &step_bytes).await;
+        let copied = self.check_copies().await;
         let checked = self.check_rows(&step_bytes).await;
-        self.check_results(step_bytes).await.and(checked).and(mended)
+        self.check_results(step_bytes).await.and(checked).and(copied).and(mended)
+    }
+
+    /// The first shard looks after the documents of all.
+    async fn check_copies(&mut self) -> Result<()> {
+        if self.slots.start == 0 {
+            self.store.put_back_lost_documents().await?;
+            if !self.has_copied_documents {
+                self.store.copy_documents(false).await?;
+                self.has_copied_documents = true;
+            }
+        }
+        Ok(())
     }
 
     /// For the rest between two passes. It only lists the files, this often.

@@ -177,9 +177,7 @@ impl CheckpointStore {
         for ResultsSegment { path, range, checksum, .. } in
             segments.filter(|it| it.partition.is_posted())
         {
-            if xxh3_64(&self.objects.get_range(&path, range).await?) != checksum {
-                return Err(self.objects.corrupt(&path, "a segment fails its checksum"));
-            }
+            self.objects.get_checked(&path, range, checksum).await?;
         }
         Ok(())
     }
@@ -193,7 +191,8 @@ impl CheckpointStore {
     }
 
     pub(super) async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
-        let stored = self.objects.get_range(&segment.path, segment.range.clone()).await?;
+        let ResultsSegment { path, range, checksum, .. } = &segment;
+        let stored = self.objects.get_checked(path, range.clone(), *checksum).await?;
         let objects = self.objects.clone();
         let decode = move || segment.decode(&stored).map_err(|e| objects.corrupt(&segment.path, e));
         spawn_blocking(decode).await
@@ -202,9 +201,6 @@ impl CheckpointStore {
 
 impl ResultsSegment {
     fn decode(&self, stored: &[u8]) -> Result<Vec<Results>, String> {
-        if xxh3_64(stored) != self.checksum {
-            return Err("a segment fails its checksum".into());
-        }
         let raw = zstd::bulk::decompress(stored, self.raw_bytes).map_err(|e| e.to_string())?;
         Results::decode_all(&raw.into()).map_err(|error| error.to_string())
     }
@@ -238,7 +234,7 @@ pub(super) fn write_results(
         }
         let path = name.file_path(xxh3_64(&file), "results");
         keep(&path, &file);
-        uploads.send(path.clone(), Bytes::from(file))?;
+        uploads.send_twice(&path, Bytes::from(file))?;
         segments[first_segment..].iter_mut().for_each(|segment| segment.path.clone_from(&path));
     }
     Ok(segments)

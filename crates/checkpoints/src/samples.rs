@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{CheckpointStore, Result, document};
 
-const SAMPLES: &str = "samples";
+pub(super) const SAMPLES: &str = "samples";
 
 /// What the application was given in one call.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::Result;
+use super::copies::copies_of;
 use super::objects::{Objects, Task, block_on, spawn};
 
 /// Several small files may be on their way together, but only one of the largest.
@@ -28,6 +29,11 @@ impl Uploads {
         let upload = spawn(async move { objects.upload(&path, bytes).await });
         self.sending.push_back((size, upload));
         Ok(())
+    }
+
+    /// Sends a file and its [copy](super::copies).
+    pub fn send_twice(&mut self, path: &str, bytes: Bytes) -> Result<()> {
+        copies_of(path).into_iter().try_for_each(|path| self.send(path, bytes.clone()))
     }
 
     /// Returns once every file is durable.

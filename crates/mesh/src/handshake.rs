@@ -6,7 +6,7 @@
 
 use std::{fmt, io};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Build, Epoch, NodeId, Pedigree, ShardId};
 use ledgerline_security::{frames, is_tls_failure};
@@ -17,6 +17,8 @@ const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
 const VERSION: u64 = 14;
 const WELCOME: u8 = 0;
+/// Stands for the dialler in the hello of a [probe](super::probe), which asks for a node by name.
+const PROBE: u64 = u64::MAX;
 
 /// Why a listener turned a dialler away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +94,8 @@ pub(super) struct Credentials {
     /// The configuration's number, mixed with the number of cases against poison events.
     configuration: u32,
     node: NodeId,
+    /// A hash of its name, which outlasts a reconfiguration.
+    name: u64,
     pedigree: Pedigree,
 }
 
@@ -103,7 +107,9 @@ impl Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
         let configuration = identity.configuration.number ^ (cases as u32).reverse_bits();
-        Credentials { facts, configuration, node, pedigree }
+        let member = identity.configuration.members.iter().find(|member| member.id == node);
+        let name = member.map_or(node_word(node), |member| xxh3_64(member.name.as_bytes()));
+        Credentials { facts, configuration, node, name, pedigree }
     }
 
     /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
@@ -117,17 +123,37 @@ impl Credentials {
             (u64::from(self.configuration) << 32 | node_word(self.node), node_word(peer));
         let hello = [version, ledger, application, layout, from, to];
         frames::write_hello(socket, MAGIC, &hello).await?;
+        hear_verdict(socket).await?;
+        let Pedigree { build, since } = self.pedigree;
+        Ok(frames::write_hello(socket, MAGIC, &[build.0, since.0]).await?)
+    }
 
-        let mut answer = [0; MAGIC.len() + 1];
-        socket.read_exact(&mut answer).await?;
-        let [magic @ .., verdict] = answer;
-        if magic == MAGIC && verdict == WELCOME {
-            let Pedigree { build, since } = self.pedigree;
-            return Ok(frames::write_hello(socket, MAGIC, &[build.0, since.0]).await?);
-        }
-        match Refusal::ALL.into_iter().find(|&refusal| refusal as u8 == verdict) {
-            Some(refusal) if magic == MAGIC => Err(refusal.into()),
-            _ => bail!("what listens there is no Ledgerline node; check its `mesh` address"),
+    /// Fails unless the listener is this node, in whichever configuration.
+    pub async fn ask_for(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> anyhow::Result<()> {
+        let [version, ledger, ..] = self.facts;
+        frames::write_hello(socket, MAGIC, &[version, ledger, 0, 0, PROBE, self.name]).await?;
+        hear_verdict(socket).await
+    }
+
+    /// Gives a probe its verdict. Any other dialler gets none, and tries again.
+    pub async fn answer_probe(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> anyhow::Result<()> {
+        let [facts @ .., from, to] = frames::read_hello::<6>(socket, MAGIC).await?;
+        ensure!(from == PROBE, "this node only stands by");
+        give_verdict(socket, self.judge_probe(facts, to)).await
+    }
+
+    fn judge_probe(&self, [version, ledger, ..]: [u64; 4], name: u64) -> Result<(), Refusal> {
+        match [version == VERSION, ledger == self.facts[1], name == self.name] {
+            [false, _, _] => Err(Refusal::Version),
+            [_, false, _] => Err(Refusal::Ledger),
+            [_, _, false] => Err(Refusal::Address),
+            _ => Ok(()),
         }
     }
 
@@ -138,6 +164,10 @@ impl Credentials {
         is_peer: impl Fn(NodeId) -> bool,
     ) -> anyhow::Result<(NodeId, Pedigree)> {
         let [facts @ .., from, to] = frames::read_hello::<6>(socket, MAGIC).await?;
+        if from == PROBE {
+            give_verdict(socket, self.judge_probe(facts, to)).await?;
+            bail!("it only asked who listens here");
+        }
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
         let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
             _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.configuration) => {
@@ -147,12 +177,30 @@ impl Credentials {
             None if to == node_word(self.node) && is_peer(peer) => Ok(peer),
             None => Err(Refusal::Address),
         };
-        let code = verdict.map_or_else(|refusal| refusal as u8, |_| WELCOME);
-        socket.write_all(&[&MAGIC[..], &[code]].concat()).await?;
-        socket.flush().await?;
-        let peer = verdict?;
+        let peer = give_verdict(socket, verdict).await?;
         let [build, since] = frames::read_hello(socket, MAGIC).await?;
         Ok((peer, Pedigree { build: Build(build), since: Epoch(since) }))
+    }
+}
+
+async fn give_verdict<T: Copy>(
+    socket: &mut (impl AsyncWrite + Unpin),
+    verdict: Result<T, Refusal>,
+) -> anyhow::Result<T> {
+    let code = verdict.map_or_else(|refusal| refusal as u8, |_| WELCOME);
+    socket.write_all(&[&MAGIC[..], &[code]].concat()).await?;
+    socket.flush().await?;
+    Ok(verdict?)
+}
+
+async fn hear_verdict(socket: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<()> {
+    let mut answer = [0; MAGIC.len() + 1];
+    socket.read_exact(&mut answer).await?;
+    let [magic @ .., verdict] = answer;
+    match Refusal::ALL.into_iter().find(|&refusal| refusal as u8 == verdict) {
+        None if magic == MAGIC && verdict == WELCOME => Ok(()),
+        Some(refusal) if magic == MAGIC => Err(refusal.into()),
+        _ => bail!("what listens there is no Ledgerline node; check its `mesh` address"),
     }
 }
 

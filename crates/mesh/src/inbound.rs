@@ -80,7 +80,7 @@ impl Listener {
     /// Serves the port for as long as it is polled.
     pub async fn serve(self: Arc<Self>, shared: Arc<Shared>) {
         let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
-        let mut strangers = Strangers::new(STRANGERS.min(share_of_files(8)) + shared.links.len());
+        let mut strangers = Strangers::new(strangers_beside(shared.links.len()));
         let mut peers = BTreeMap::new();
         let mut reported = BTreeMap::new();
         loop {
@@ -105,7 +105,7 @@ impl Listener {
         }
     }
 
-    async fn accept(&self) -> (TcpStream, SocketAddr) {
+    pub async fn accept(&self) -> (TcpStream, SocketAddr) {
         loop {
             let accepted = poll_fn(|context| match &*self.0.lock() {
                 Some(listener) => listener.poll_accept(context),
@@ -120,6 +120,11 @@ impl Listener {
             }
         }
     }
+}
+
+/// How many handshakes may be under way at a node with so many peers.
+pub(super) fn strangers_beside(peers: usize) -> usize {
+    STRANGERS.min(share_of_files(8)) + peers
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -17,6 +17,7 @@ mod inbound;
 mod intake;
 mod kept;
 mod link;
+mod probe;
 mod pulse;
 mod spill;
 
@@ -42,6 +43,7 @@ pub use self::inbound::bind;
 use self::intake::Intake;
 use self::kept::Kept;
 use self::link::Link;
+pub use self::probe::{answer_probes, probe};
 
 /// The mesh's bounds in memory and time.
 #[derive(Clone, Debug)]
@@ -230,11 +232,6 @@ pub fn protections(config: &Config, address: &str) -> anyhow::Result<(Connector,
 /// Fails if a process would listen for its peers beyond loopback, unprotected.
 pub fn check_exposure(config: &Config, address: &str) -> anyhow::Result<()> {
     config.security.check_mesh(address, Listener::stays_on_loopback(address))
-}
-
-/// Checks that a node that does not run yet will be able to listen for its peers.
-pub fn check_address(config: &Config, node: NodeId) -> anyhow::Result<()> {
-    mesh_addresses(config)?.get(&node).map_or(Ok(()), |own| Listener::bind(own).map(drop))
 }
 
 fn mesh_addresses(config: &Config) -> anyhow::Result<BTreeMap<NodeId, String>> {

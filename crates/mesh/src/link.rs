@@ -23,6 +23,7 @@ use super::handshake::{Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
 use super::{MeshReport, Shared};
 
+pub(super) const SILENT: &str = "it takes connections but does not answer; it may be paused";
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// Messages are queued for this long while a link waits for its first connection. Nodes that start
@@ -125,14 +126,14 @@ impl Link {
 
     async fn connect_and_send(&self, shared: &Shared) -> anyhow::Result<Infallible> {
         let interval = shared.limits.heartbeat_interval;
-        let socket = self.dial(interval * PATIENCE).await?;
+        let socket = dial(&self.address, interval * PATIENCE).await?;
         let introduced = async {
             let mut socket = shared.connector.secure(socket, &self.address).await?;
             shared.credentials.introduce(&mut socket, self.peer).await.map(|()| socket)
         };
         let socket = timeout(interval * PATIENCE, introduced)
             .await
-            .map_err(|_| anyhow!("it takes connections but does not answer; it may be paused"))?
+            .map_err(|_| anyhow!(SILENT))?
             .map_err(blame_certificates)?;
         self.queue.lock().problem = None;
         tracing::debug!(peer = %self.peer, address = self.address, "connected to a peer");
@@ -146,20 +147,6 @@ impl Link {
             ended = hear_heartbeats(reader, &pulse) => ended,
             ended = self.watch(&pulse, interval) => ended,
         }
-    }
-
-    /// Looks the name up anew each time, since a replaced machine may come back at another address.
-    async fn dial(&self, patience: Duration) -> anyhow::Result<TcpStream> {
-        let addresses = lookup_host(&self.address).await.context("cannot look up its name")?;
-        let mut failure = io::Error::other("its name has no address");
-        for address in addresses {
-            match timeout(patience, connect(address)).await {
-                Ok(Ok(socket)) => return Ok(socket),
-                Ok(Err(error)) => failure = error,
-                Err(_) => failure = io::ErrorKind::TimedOut.into(),
-            }
-        }
-        Err(anyhow!("{failure}; check that the node runs and that its port is open"))
     }
 
     async fn write(&self, mut socket: impl AsyncWrite + Unpin) -> anyhow::Result<Infallible> {
@@ -207,6 +194,20 @@ impl Link {
             Some(_) => {}
         }
     }
+}
+
+/// Looks the name up anew each time, since a replaced machine may come back at another address.
+pub(super) async fn dial(address: &str, patience: Duration) -> anyhow::Result<TcpStream> {
+    let addresses = lookup_host(address).await.context("cannot look up its name")?;
+    let mut failure = io::Error::other("its name has no address");
+    for address in addresses {
+        match timeout(patience, connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => failure = error,
+            Err(_) => failure = io::ErrorKind::TimedOut.into(),
+        }
+    }
+    Err(anyhow!("{failure}; check that the node runs and that its port is open"))
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {

@@ -7,14 +7,16 @@
 //! tried again.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::{OptionFuture, try_join_all};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Proposal, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Proposal, Verdict, patiently};
 use ledgerline_config::Config;
-use ledgerline_config::identity::Identity;
+use ledgerline_config::identity::{Identity, Member};
 use ledgerline_engine::Input;
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::{Build, Epoch, NodeId};
@@ -26,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use crate::checkpoint;
 use crate::gateway::Gateway;
 use crate::state_stores::StateStores;
-use crate::status::{Preparation, Stage, listening};
+use crate::status::{Preparation, Stage};
 
 /// The commands that reconfigure a ledger prompt its nodes to look. This is for those that they
 /// miss.
@@ -38,10 +40,27 @@ const OPEN_POLL: Duration = Duration::from_millis(500);
 const SWITCH_POLL: Duration = Duration::from_millis(40);
 const USUAL_SWITCH: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A newcomer listens only once it has seen the proposal, so a probe is repeated for this long.
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const STATE_STORE_POLL: Duration = Duration::from_millis(50);
 /// How long nodes that leave get to answer their clients, before any node ends the configuration.
 const NOTICE: Duration = Duration::from_millis(150);
 const END_CONFIGURATION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// For a replica that has read a batch of a later configuration. If the store shows none, the next
+/// replica would only meet that batch again.
+pub(crate) async fn check_successor_exists(own: &Identity, store: &CheckpointStore) -> Result<()> {
+    let number = own.configuration.number;
+    ensure!(
+        patiently(|| store.identity_to_run()).await?.configuration.number != number,
+        "the order log has gone beyond configuration {number}, but {} lacks the checkpoint that \
+         ended it. If the store was moved, give this node the new [checkpoints]. Otherwise put the \
+         newest objects under manifests/ and parts/ back, or fail over to a backup",
+        store.url()
+    );
+    Ok(())
+}
 
 /// One node's watch over one configuration.
 pub(crate) struct Watch<'a> {
@@ -65,7 +84,9 @@ impl Watch<'_> {
         let mut poller = self.checkpoint_store.poller();
         loop {
             let proposal = self
-                .ask(|| self.checkpoint_store.proposal_after(self.identity.configuration.number))
+                .ask(|| {
+                    self.checkpoint_store.poll_proposal_after(self.identity.configuration.number)
+                })
                 .await;
             let Some(proposal) = proposal else {
                 self.gateway.note_preparation(None);
@@ -142,7 +163,7 @@ impl Watch<'_> {
     /// New requests wait for the next replica, and those under way are seen through first. Otherwise
     /// an event could be left in a queue, or its reply go to a node that has left.
     async fn end_configuration(&self, next: &Identity) -> Infallible {
-        let Some(inputs) = &self.inputs else { return std::future::pending().await };
+        let Some(inputs) = &self.inputs else { return pending().await };
         tracing::info!("configuration {} is approved; ending this one", next.configuration.number);
         self.gateway.note_successor(next);
         let mut members = self.identity.configuration.members.iter();
@@ -157,17 +178,28 @@ impl Watch<'_> {
 
     async fn prepare(&self, next: &Identity, mut newest: watch::Receiver<Epoch>) -> Infallible {
         self.discard_other_stores(Some(next)).await;
-        if let Some(id) = next.configuration.id_of(self.name) {
-            while let Err(error) = self.get_ready(next, id, &mut newest).await {
-                tracing::warn!(
-                    "cannot get ready for configuration {}: {error:#}",
-                    next.configuration.number
-                );
-                self.note(next, Stage::Failing(format!("{error:#}"))).await;
-                sleep(RETRY_INTERVAL).await;
+        let Some(id) = next.configuration.id_of(self.name) else { return pending().await };
+        let mut answering = None;
+        while self.inputs.is_none() && answering.is_none() {
+            match mesh::answer_probes(&next.configure(self.config), next, id) {
+                Ok(listener) => answering = Some(listener),
+                Err(error) => self.report_and_pause(next, error).await,
             }
         }
-        std::future::pending().await
+        let get_ready = async {
+            while let Err(error) = self.get_ready(next, id, &mut newest).await {
+                self.report_and_pause(next, error).await;
+            }
+        };
+        tokio::join!(OptionFuture::from(answering), get_ready);
+        pending().await
+    }
+
+    async fn report_and_pause(&self, next: &Identity, error: anyhow::Error) {
+        let number = next.configuration.number;
+        tracing::warn!("cannot get ready for configuration {number}: {error:#}");
+        self.note(next, Stage::Failing(format!("{error:#}"))).await;
+        sleep(RETRY_INTERVAL).await;
     }
 
     /// Checks all that the node will need at the switch, and keeps its next state store up to date.
@@ -181,10 +213,7 @@ impl Watch<'_> {
         if let Some(kafka) = &self.config.kafka {
             ledgerline_kafka_connector::check(kafka, application, next).await?;
         }
-        if self.inputs.is_none() {
-            mesh::check_address(&next.configure(self.config), id)?;
-        }
-        self.check_newcomers(next).await?;
+        self.check_new_links(next, id).await?;
         if self.identity.slots_of(self.name) == next.slots_of(self.name) {
             self.note(next, Stage::Ready(None)).await;
             return Ok(());
@@ -197,23 +226,30 @@ impl Watch<'_> {
         followed
     }
 
-    /// This node will dial a new peer where its own file says. That may be a proxy or another name
-    /// of the same machine, but then the peer's HTTP port answers there too, as it stands by.
-    async fn check_newcomers(&self, next: &Identity) -> Result<()> {
-        let listed = next.configure(self.config).nodes;
-        for (member, listed) in next.configuration.members.iter().zip(&listed) {
-            let is_new = self.identity.configuration.member(&member.name).is_none();
-            let agrees = listed.mesh == member.mesh || listed.http == member.http;
-            ensure!(
-                !is_new || agrees || !listening([&listed.http].into_iter()).await.is_empty(),
-                "its configuration file has `{}` at {}, where nothing answers, and not at {}; \
-                 restart this node with the new file",
-                member.name,
-                listed.http,
-                member.http
-            );
-        }
-        Ok(())
+    /// Dials each peer that this node has no link to yet, just as its next mesh will: where its own
+    /// file says, which may be a proxy, and with its own certificate.
+    async fn check_new_links(&self, next: &Identity, own: NodeId) -> Result<()> {
+        let config = &next.configure(self.config);
+        let is_new = |name: &str| self.identity.configuration.member(name).is_none();
+        let mut peers = Vec::from_iter(next.configuration.members.iter().zip(&config.nodes));
+        peers.retain(|(peer, _)| peer.id != own && (is_new(self.name) || is_new(&peer.name)));
+        let probes = peers.into_iter().map(|(Member { id, name, mesh, .. }, listed)| async move {
+            let began = Instant::now();
+            let mut probed = mesh::probe(config, next, own, *id).await;
+            while probed.is_err() && began.elapsed() < PROBE_PATIENCE {
+                sleep(PROBE_INTERVAL).await;
+                probed = mesh::probe(config, next, own, *id).await;
+            }
+            let [dialled, proposed] = [&listed.mesh, mesh].map(|at| at.as_deref().unwrap_or(""));
+            probed.with_context(|| match dialled == proposed {
+                true => format!("it cannot reach `{name}` at {dialled}"),
+                false => format!(
+                    "its configuration file has `{name}` at {dialled}, and not at {proposed}; \
+                     restart this node with the new file"
+                ),
+            })
+        });
+        try_join_all(Vec::from_iter(probes)).await.map(drop)
     }
 
     async fn follow_checkpoints(

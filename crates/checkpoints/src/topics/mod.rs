@@ -26,6 +26,7 @@ mod log;
 mod retention;
 mod saved;
 mod segment;
+mod spare_indexes;
 
 use std::sync::Arc;
 
@@ -41,7 +42,7 @@ pub use self::linked::FollowedLinks;
 pub use self::log::TopicLog;
 pub use self::retention::TopicRetention;
 pub use self::saved::TopicsFile;
-pub(crate) use self::saved::{TopicNotes, copies_of, digest_topics};
+pub(crate) use self::saved::{TopicNotes, digest_topics};
 use self::segment::SegmentWriter;
 use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
 use crate::uploads::Uploads;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Catalog, Shelf, TopicRetention};
+use crate::copies::copies_of;
 use crate::layer::LayerName;
 use crate::objects::spawn_blocking;
 use crate::{CheckpointStore, Manifest, Result};
@@ -254,10 +255,6 @@ impl CheckpointStore {
     pub fn lost_records(&self) -> Option<String> {
         self.topic_notes.lock().lost.as_ref().map(|(.., problem)| problem.clone())
     }
-}
-
-pub(crate) fn copies_of(path: &str) -> [String; 2] {
-    [path.into(), format!("{path}.copy")]
 }
 
 /// What replicas compare. Their lanes' states and their results cover the offsets and the records.

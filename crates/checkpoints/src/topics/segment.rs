@@ -189,6 +189,21 @@ pub(super) fn read_index(link: &Link, stored: &[u8]) -> Result<Vec<Link>, String
     Ok(links)
 }
 
+/// That [copy](SegmentWriter::take_indexes) for a finished segment. `None` if it is garbled.
+pub(super) fn copy_indexes(mut segment: &[u8]) -> Option<Bytes> {
+    let mut copy = Vec::new();
+    while !segment.is_empty() {
+        let ([_version, height], rest) = segment.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let mut rest = Reader(rest);
+        rest.bytes().ok()?;
+        if *height > 0 {
+            copy.put_bytes(&segment[..segment.len() - rest.0.len()]);
+        }
+        segment = rest.0;
+    }
+    Some(copy.into())
+}
+
 /// Finds an index in the [copy](SegmentWriter::take_indexes) of its segment's indexes.
 pub(super) fn find_index(link: &Link, copy: &[u8]) -> Option<Vec<Link>> {
     let mut reader = Reader(copy);

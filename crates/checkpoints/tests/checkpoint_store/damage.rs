@@ -1,6 +1,7 @@
 //! A damaged checkpoint store gives errors that name the object, and never wrong data.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use ledgerline_api::erased::SLOTS;
@@ -28,7 +29,12 @@ fn read_everything(ledger: &Ledger) -> Result<()> {
 fn every_flipped_truncated_replaced_or_missing_file_is_noticed() {
     let mut ledger = Ledger::in_folder(1, 1);
     ledger.run(2);
-    let mut files = files_under(ledger.folder());
+    // A second copy would stand in for the damaged file.
+    fs::remove_dir_all(ledger.folder().join("copies")).unwrap();
+    let is_copy = |file: &PathBuf| file.extension().is_some_and(|extension| extension == "copy");
+    let (copies, mut files): (Vec<_>, Vec<_>) =
+        files_under(ledger.folder()).into_iter().partition(is_copy);
+    copies.iter().try_for_each(fs::remove_file).unwrap();
     files.retain(|file| !file.starts_with(ledger.folder().join("genesis")));
     for file in files {
         let (original, name) = (fs::read(&file).unwrap(), file.file_name().unwrap());

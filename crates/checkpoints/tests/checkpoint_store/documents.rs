@@ -138,6 +138,7 @@ fn a_new_case_never_inherits_the_finding_of_a_lost_one() {
     let call = |position| CallId { epoch: Epoch(1), position, kind: CallKind::Apply };
     wait(store.close_case(wait(store.open_case(call(0))).unwrap(), Finding::Poison)).unwrap();
     fs::remove_file(ledger.folder().join("poison/0000000000.case.json")).unwrap();
+    fs::remove_file(ledger.folder().join("copies/poison/0000000000.case.json")).unwrap();
     assert!(wait(store.open_case(call(1))).is_err());
     assert_eq!(wait(store.cases(&[])).unwrap(), []);
 }

@@ -11,6 +11,7 @@ mod forgery;
 mod garbage;
 mod ledger;
 mod locations;
+mod lost_objects;
 mod s3;
 mod sizes;
 mod topics;

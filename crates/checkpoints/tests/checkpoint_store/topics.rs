@@ -209,6 +209,22 @@ fn a_lost_segment_hides_none_of_the_records_before_it() {
 }
 
 #[test]
+fn segments_of_an_earlier_release_or_a_restore_get_the_same_spare_indexes_as_new_ones() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..35).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    let (store, folder) = (&ledger.checkpoint_store, ledger.folder().join("topics/spare-indexes"));
+    let spares = || {
+        let files = files_under(&folder).into_iter();
+        Vec::from_iter(files.map(|file| (std::fs::read(&file).unwrap(), file)))
+    };
+    let written = spares();
+    std::fs::remove_dir_all(&folder).unwrap();
+    let catalogs = wait(store.catalogs_at(&wait(store.newest_manifest()).unwrap(), ShardId(0)));
+    wait(store.topics_shelf(0).spare_all_indexes(&catalogs.unwrap())).unwrap();
+    assert_eq!((written.len(), spares()), (2, written));
+}
+
+#[test]
 fn a_part_that_was_set_aside_is_saved_though_an_old_segment_is_lost() {
     let mut ledger = Ledger::in_folder(1, 1);
     (1..20).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));

@@ -25,6 +25,11 @@ impl Replica {
         context.builds.regroups || context.builds.is_stranded(context.complete, context.now)
     }
 
+    /// Whether it has read a batch of a later configuration, whose first checkpoint was complete then.
+    pub fn has_met_successor(&self) -> bool {
+        self.shard.context.configuration_is_over
+    }
+
     pub(super) fn handle_progress(&mut self, from: NodeId, pedigree: Pedigree, progress: Progress) {
         let Shard { context, exchange, .. } = &mut self.shard;
         let was_source = context.builds.takes_from(from, pedigree);

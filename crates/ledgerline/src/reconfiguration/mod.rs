@@ -364,7 +364,15 @@ impl<'a> Reconfiguration<'a> {
         configuration: &Identity,
         lack: impl Fn(&Status) -> Option<String>,
     ) -> Option<String> {
-        let statuses = self.survey(configuration).await;
+        let mut statuses = self.survey(configuration).await;
+        // Its peers cannot reach a newcomer that is down or has no port, and it knows best why.
+        statuses.sort_by_key(|(_, status)| {
+            let is_failing = |status: &Status| {
+                let stage = status.preparation.as_ref().map(|preparation| &preparation.stage);
+                matches!(stage, None | Some(Stage::Failing(_)))
+            };
+            status.as_ref().ok().map(|status| (!is_failing(status), status.phase != Phase::Standby))
+        });
         let lacking = statuses.iter().filter_map(|(name, status)| {
             Some((name, status.as_ref().map_or_else(|problem| Some(problem.clone()), &lack)?))
         });

@@ -9,7 +9,7 @@ use crossbeam_channel::Receiver;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Input, MeshCommand};
-use ledgerline_mesh::{Limits, Mesh, MeshReport};
+use ledgerline_mesh::{Limits, Mesh, MeshReport, answer_probes, probe};
 use ledgerline_protocol::{Epoch, Layout, Message, Name, NodeId, Payload, ShardId, Step};
 use ledgerline_security::TlsFiles;
 use ledgerline_support::{Bulletins, Inputs};
@@ -90,7 +90,7 @@ impl Site {
         self.try_start(shard).unwrap()
     }
 
-    pub fn try_start(&self, shard: u16) -> anyhow::Result<Node> {
+    fn config(&self) -> Config {
         let mut text = "[checkpoints]\nurl = 'unused'\n".to_owned();
         for (shard, address) in self.addresses.iter().enumerate() {
             let port = address.port();
@@ -99,6 +99,23 @@ impl Site {
         }
         let mut config: Config = toml::from_str(&text).unwrap();
         config.security.mesh.clone_from(&self.tls);
+        config
+    }
+
+    /// Has a node without a mesh answer probes, for as long as the site lasts.
+    pub fn stand_by(&self, shard: u16) {
+        let _runtime = self.runtime.enter();
+        self.runtime.spawn(answer_probes(&self.config(), &self.identity, id(shard)).unwrap());
+    }
+
+    /// Why the first node cannot reach the second, if it cannot.
+    pub fn probe(&self, from: u16, to: u16) -> Option<String> {
+        let probed = self.runtime.block_on(probe(&self.config(), &self.identity, id(from), id(to)));
+        probed.err().map(|error| format!("{error:#}"))
+    }
+
+    pub fn try_start(&self, shard: u16) -> anyhow::Result<Node> {
+        let config = self.config();
         let (dir, (sender, inputs)) = (TempDir::new().unwrap(), Inputs::new());
         let _runtime = self.runtime.enter();
         let (limits, kept) = (self.limits.clone(), dir.path().join("kept"));

@@ -51,3 +51,24 @@ fn nothing_is_sent_to_a_listener_whose_certificate_names_another_host() {
         a.problem_with(1).expect("it is never connected").contains("not valid for name")
     });
 }
+
+#[test]
+fn a_probe_succeeds_only_with_the_right_node_and_certificates_whether_it_runs_or_stands_by() {
+    let ((ours, _folder), (foreign, _other)) = (authority("localhost"), authority("localhost"));
+    let mut site = Site::new(3);
+    site.tls = Some(ours.node());
+    let _running = site.start(1);
+    site.stand_by(2);
+    let all_fail = |site: &Site, reason: &str| {
+        let fails = |to| site.probe(0, to).expect("it never succeeds").contains(reason);
+        eventually(reason, || fails(1) && fails(2));
+    };
+    eventually("both answer", || site.probe(0, 1).or(site.probe(0, 2)).is_none());
+    site.tls = Some(TlsFiles { ca: ours.node().ca, ..foreign.node() });
+    all_fail(&site, "TLS failed");
+    site.tls = Some(ours.node());
+    site.addresses.swap(1, 2);
+    all_fail(&site, "another node");
+    site.identity.ledger += 1;
+    all_fail(&site, "different ledgers");
+}

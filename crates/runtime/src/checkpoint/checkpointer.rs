@@ -117,6 +117,7 @@ impl Checkpointer {
         let (stored, last_stored) = watch::channel(Duration::ZERO);
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_store(checkpoint_store.clone(), completions.clone(), inputs.clone()));
+        tasks.spawn(spare_indexes(checkpoint_store.clone(), catalogs.clone()));
         let writer = state_store.writer();
         let uploader = Uploader {
             writer: writer.clone(),
@@ -243,6 +244,13 @@ async fn follow_store(
         {
             inputs.send(Input::CheckpointComplete(newest));
         }
+    }
+}
+
+async fn spare_indexes(checkpoint_store: CheckpointStore, catalogs: Vec<Catalog>) {
+    while let Err(error) = checkpoint_store.topics_shelf(0).spare_all_indexes(&catalogs).await {
+        tracing::debug!(%error, "cannot copy the indexes of older segments yet");
+        tokio::time::sleep(SLOWEST_POLL).await;
     }
 }
 

@@ -136,6 +136,8 @@ pub(crate) enum Ending {
         /// As [`Replica::regroups`].
         regroups: bool,
     },
+    /// The order log shows that a later configuration has begun.
+    Superseded,
     /// It can't go on. The checkpoint that it stored last is the newest that it can vouch for.
     Stop(Stop, Epoch),
 }
@@ -397,6 +399,9 @@ impl Shell {
                 // The simulator of real nodes reads each epoch's number and time from this line.
                 tracing::trace!(?trace);
                 self.gateway.metrics.record_epoch(&trace);
+            }
+            Output::StateSync if replica.has_met_successor() => {
+                return ControlFlow::Break(Ending::Superseded);
             }
             Output::StateSync => {
                 return ControlFlow::Break(Ending::StateSync { regroups: replica.regroups() });

@@ -41,7 +41,7 @@ use crate::driver::Ending;
 use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
 use crate::log::order::{check_log_holds_newest, stand_down};
-use crate::reconfiguration::Watch;
+use crate::reconfiguration::{Watch, check_successor_exists};
 use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
@@ -426,6 +426,11 @@ impl Node {
                 self.has_regrouped.store(regroups, Relaxed);
                 let company = if regroups { ", along with this build's other nodes" } else { "" };
                 tracing::info!("beginning a state sync to the newest checkpoint{company}");
+            }
+            Ending::Superseded => {
+                let find = check_successor_exists(identity, &ledger.checkpoint_store);
+                stopping.run_until_cancelled(find).await.transpose()?;
+                tracing::info!("beginning a state sync to the newest checkpoint");
             }
             Ending::Stop(stop, trusted) => {
                 if has_diverged {

@@ -98,6 +98,7 @@ async fn a_disk_that_has_the_only_copy_of_some_rows_is_kept_though_the_manifest_
     // Without its part, the manifest cannot be made again.
     lose(format!("manifests/{:020}.json", 3));
     lose(format!("parts/{:020}_2_0000-4096.json", 3));
+    lose(format!("copies/parts/{:020}_2_0000-4096.json", 3));
     let restored =
         ledgerline_runtime::checkpoint::restore(&state_store, &ledger.checkpoint_store, 0);
     assert!(format!("{:#}", restored.await.unwrap_err()).contains(".rows is missing"));

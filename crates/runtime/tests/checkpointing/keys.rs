@@ -44,9 +44,11 @@ async fn stamp(ledger: &Ledger) -> Stamp {
     newest.lineage.stamp(newest.epoch())
 }
 
+/// It deletes their second copies, so that damage to one of them loses its keys.
 fn key_files(ledger: &Ledger) -> Vec<PathBuf> {
     let mut files = row_files(&ledger.folder);
     files.retain(|file| file.extension().is_some_and(|it| it == "keys"));
+    files.iter().for_each(|file| _ = fs::remove_file(file.with_extension("keys.copy")));
     files
 }
 
@@ -192,6 +194,7 @@ async fn results_that_a_retry_may_need_raise_an_alert_while_they_are_lost_or_cor
 
     let mut files = row_files(&ledger.folder).into_iter();
     let file = files.find(|file| file.extension().is_some_and(|it| it == "results")).unwrap();
+    fs::remove_file(file.with_extension("results.copy")).unwrap();
     let (original, mut patrol) = (fs::read(&file).unwrap(), store.patrol(0..SLOTS));
     let mut alert = async || {
         patrol.step(stamp(&ledger).await, |all_bytes| all_bytes).await.unwrap();

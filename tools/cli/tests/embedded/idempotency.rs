@@ -236,6 +236,7 @@ fn a_ledger_starts_without_keys_that_are_lost_or_corrupt_and_says_so() {
     let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap();
     let mut files = files.map(|entry| entry.unwrap().path());
     let file = files.find(|file| file.extension().is_some_and(|it| it == "keys")).unwrap();
+    fs::remove_file(file.with_extension("keys.copy")).unwrap();
     let original = fs::read(&file).unwrap();
     for content in [Some(vec![0; original.len()]), Some(Vec::new()), None] {
         content.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
@@ -266,4 +267,25 @@ fn keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_
     eventually("they are back", || lost.iter().all(|file| file.exists()).then_some(()));
     assert!(server.process.terminate().success());
     assert_eq!(send(&site.serve()), first);
+}
+
+#[test]
+fn a_retry_gets_its_answer_though_a_file_was_lost_while_the_ledger_was_down() {
+    let site = site();
+    let send = |server: &Server| {
+        server.client.post_with(TRANSFER, &[(KEY, "key")], &transfer("t", 1, 2, 1))
+    };
+    let server = site.serve();
+    let first = send(&server);
+    server.client.post("/v1/checkpoints", "");
+    drop(server);
+    for (folder, kind) in
+        [("data/0000-4096", "results"), ("data/0000-4096", "keys"), ("parts", "json")]
+    {
+        let files = fs::read_dir(site.dir().join("checkpoints").join(folder)).unwrap();
+        let files = files.map(|entry| entry.unwrap().path());
+        let lost = files.filter(|file| file.extension().is_some_and(|own| own == kind)).max();
+        fs::remove_file(lost.unwrap()).unwrap();
+        assert_eq!(send(&site.serve()), first, "{kind}");
+    }
 }

@@ -94,6 +94,32 @@ fn no_node_joins_while_another_would_look_for_it_on_the_wrong_machine() {
 }
 
 #[test]
+fn no_node_joins_while_it_or_a_peer_would_dial_a_wrong_mesh_address() {
+    let mut cluster = Cluster::serving();
+    let file = cluster.root.path().join("ledgerline.toml");
+    let start_mistaken = |cluster: &mut Cluster, node, about| {
+        cluster.write(&LOG_SERVERS, &[0, 1, 2]);
+        let text = std::fs::read_to_string(&file).unwrap();
+        let [right, wrong] = [about, "node6"].map(|name| cluster.addresses(name)[1].clone());
+        std::fs::write(&file, text.replace(&right, &wrong)).unwrap();
+        cluster.start(&[node]);
+        std::fs::write(&file, text).unwrap();
+    };
+    cluster.kill(&["node0"]);
+    start_mistaken(&mut cluster, "node0", "node2");
+    start_mistaken(&mut cluster, "node2", "node1");
+    cluster.begin("grow", "layout apply");
+    for (node, about) in [("node2", "node1"), ("node0", "node2")] {
+        cluster.until_written("grow", &format!("{node}: its configuration file has `{about}`"));
+        cluster.takes_events();
+        cluster.kill(&[node]);
+        cluster.start(&[node]);
+    }
+    assert!(cluster.ends_well("grow"));
+    cluster.takes_events();
+}
+
+#[test]
 fn a_command_does_not_wait_for_a_node_that_a_later_layout_has_removed() {
     let mut cluster = Cluster::serving();
     cluster.write(&LOG_SERVERS, &[0, 0, 0]);

@@ -2,6 +2,7 @@
 
 mod files;
 mod lanes;
+mod lost_files;
 mod verdicts;
 mod zones;
 

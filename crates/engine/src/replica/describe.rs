@@ -26,6 +26,7 @@ impl Replica {
             named_build: (!claim.is_first()).then(|| claim.build.to_string()),
             standing,
             awaits_rollout: context.builds.awaits_rollout(context.now),
+            leaving: self.leavers.nodes().collect(),
             caught_up: self.is_caught_up(),
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
@@ -46,7 +47,7 @@ impl Replica {
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
             emitted: self.outputs.as_ref().map(|outputs| outputs.emitted()).unwrap_or_default(),
-            timers: self.shard.timers.as_ref().map(|timers| timers.report()),
+            timers: self.shard.timers.as_ref().map(|timers| timers.report(context.now)),
         }
     }
 

@@ -70,7 +70,7 @@ fn open_among(sockets: &[TcpStream]) -> usize {
 
 fn small_stage() -> Stage {
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token, Grant { role, streams: None }));
+    let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
     Stage::with(Acceptor::default(), |it| {
         (it.tokens, it.memory_bytes) =
             (crate::memory_ledger::gatekeeper(tokens.clone()), MEMORY_BYTES)
@@ -132,7 +132,7 @@ fn a_stalled_ledger_leaves_batches_in_the_socket_and_then_takes_them_all() {
 fn a_new_connection_gets_no_answer_once_its_token_is_removed() {
     let is_valid = Arc::new(AtomicBool::new(true));
     let stage = Stage::with(Acceptor::default(), |settings| {
-        let (is_valid, grant) = (is_valid.clone(), Grant { role: Role::Write, streams: None });
+        let (is_valid, grant) = (is_valid.clone(), Grant::of(Role::Write));
         settings.tokens = Some(Arc::new(move |_| is_valid.load(Relaxed).then(|| grant.clone())));
     });
     let socket = log_in(&stage, "writer");
@@ -153,4 +153,22 @@ fn a_doubtful_node_keeps_only_the_producers_whose_retries_would_run_twice() {
     exchange(&producer, &request).unwrap();
     stage.brokers[0].set_openness(Openness::Closed);
     assert_eq!((&producer).read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
+    /// Fetch in version 4, of all of partition 0 of `payments`.
+    const FETCH: &[u8] =
+        b"\0\x01\0\x04\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\x7f\0\0\0\0\
+        \0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\x7f\0\0\0";
+    // One batch takes all the room for responses.
+    let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = 4 << 20);
+    let (mut writer, reader, mut sleeper) =
+        (BatchWriter::default(), connect(&stage), connect(&stage));
+    writer.push(None, Some(&vec![b'x'; 1_000_000]), &[]);
+    exchange(&reader, &[HEAD, &sized(&writer.finish(None, Compression::None))].concat()).unwrap();
+    sleeper.write_all(&sized(FETCH).repeat(30)).unwrap();
+    // Any response that has not left after 30 s is given up.
+    reader.set_read_timeout(Some(Duration::from_secs(25))).unwrap();
+    (0..60).for_each(|_| assert!(exchange(&reader, FETCH).unwrap().len() > 1_000_000));
 }

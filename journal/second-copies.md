@@ -28,4 +28,4 @@ again in any case. A lost file of rows or a lost segment is named.
 - One more write and one more delete for each part and each layer.
 - Results and keys are uploaded twice.
 - One more read whenever a decision is absent, such as the next proposal or poison case.
-- The first shard's nodes make about six more listings every 20 s, except while an idle ledger rests.
+- The first shard's nodes make about six more listings every 20 s, unless the ledger is idle.

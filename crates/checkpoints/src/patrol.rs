@@ -26,6 +26,8 @@ pub struct Patrol {
     spares: Pass,
     results: Pass,
     has_copied_documents: bool,
+    /// Whether it has looked for lost documents since it last began again.
+    has_checked_copies: bool,
 }
 
 /// The paths that are yet to be read. Their order is random, so that a node that restarts often
@@ -70,8 +72,16 @@ impl Pass {
 impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
-        let (rows, spares, results) = Default::default();
-        Patrol { store: self.clone(), slots, rows, spares, results, has_copied_documents: false }
+        let (rows, spares, results, has_copied_documents, has_checked_copies) = Default::default();
+        Patrol {
+            store: self.clone(),
+            slots,
+            rows,
+            spares,
+            results,
+            has_copied_documents,
+            has_checked_copies,
+        }
     }
 
     /// What is wrong with results that a retry may ask for, as far as this node's patrol has seen.
@@ -84,6 +94,7 @@ impl Patrol {
     /// Counts no pass that has begun so far, as there may be new files.
     pub fn begin_again(&mut self) {
         (self.rows.begun, self.spares.begun, self.results.begun) = (0, 0, 0);
+        self.has_checked_copies = false;
     }
 
     /// Whether it has read every file since then, and knows of nothing wrong.
@@ -106,12 +117,13 @@ impl Patrol {
 
     /// The first shard looks after the documents of all.
     async fn check_copies(&mut self) -> Result<()> {
-        if self.slots.start == 0 {
+        if self.slots.start == 0 && !self.has_checked_copies {
             self.store.put_back_lost_documents().await?;
             if !self.has_copied_documents {
                 self.store.copy_documents(false).await?;
                 self.has_copied_documents = true;
             }
+            self.has_checked_copies = true;
         }
         Ok(())
     }

@@ -213,8 +213,8 @@ impl Watch<'_> {
         if let Some(kafka) = &self.config.kafka {
             ledgerline_kafka_connector::check(kafka, application, next).await?;
         }
-        self.check_new_links(next, id).await?;
         if self.identity.slots_of(self.name) == next.slots_of(self.name) {
+            self.until_linked(next, id).await;
             self.note(next, Stage::Ready(None)).await;
             return Ok(());
         }
@@ -224,6 +224,13 @@ impl Watch<'_> {
             self.discard_other_stores(None).await;
         }
         followed
+    }
+
+    /// It comes after the loading of tables, which need not wait for a peer that starts late.
+    async fn until_linked(&self, next: &Identity, own: NodeId) {
+        while let Err(error) = self.check_new_links(next, own).await {
+            self.report_and_pause(next, error).await;
+        }
     }
 
     /// Dials each peer that this node has no link to yet, just as its next mesh will: where its own
@@ -270,6 +277,7 @@ impl Watch<'_> {
             loaded = load_and_warm => loaded?,
             never = self.tell_of_loading(next, &state_store) => match never {},
         };
+        self.until_linked(next, id).await;
         while let Some(epoch) = loaded {
             self.note(next, Stage::Ready(Some(epoch))).await;
             newest.wait_for(|&newest| newest > epoch).await?;

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Epoch, Partition, PublishedEnd};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{CheckpointStore, Result, document};
+use super::{CheckpointStore, HALTED, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
 /// Replicas that read these differently would make different records, so each is stored twice.
@@ -54,15 +54,25 @@ impl CheckpointStore {
 
     /// Lets replicas that start from now on give other results than earlier ones did. No node
     /// may run, as the parts of an unfinished checkpoint go too. `ends` are those of the outputs in an
-    /// outside Kafka.
-    pub async fn accept_changed_results(&self, ends: &[(Partition, PublishedEnd)]) -> Result<()> {
+    /// outside Kafka. It ends a halt over a disagreement, and returns the last epoch that cannot change.
+    pub async fn accept_changed_results(
+        &self,
+        ends: &[(Partition, PublishedEnd)],
+    ) -> Result<Epoch> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
         self.forget_refused_builds().await?;
         self.put_list(PUBLISHED_ENDS, ends).await?;
-        self.begin_history_after(newest).await?;
+        // The next start discards the checkpoints that are in doubt, and runs their epochs again too.
+        let trusted = self.disputes().await?.first().copied();
+        let unchanged = trusted.map_or(newest, |trusted| trusted.min(newest));
+        self.begin_history_after(unchanged).await?;
         let accepted = self.accepted_changes().await? + 1;
-        self.objects.put(ACCEPTED, document::encode(&accepted)).await
+        self.objects.put(ACCEPTED, document::encode(&accepted)).await?;
+        if trusted.is_some() && !self.is_halted_for_order_log().await? {
+            self.objects.delete(vec![HALTED.into()]).await?;
+        }
+        Ok(unchanged)
     }
 
     /// The copy goes first, so it is never the older one.

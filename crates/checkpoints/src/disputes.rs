@@ -82,7 +82,7 @@ impl CheckpointStore {
     }
 
     /// Oldest first.
-    async fn disputes(&self) -> Result<Vec<Epoch>> {
+    pub(super) async fn disputes(&self) -> Result<Vec<Epoch>> {
         let listed = self.objects.list(DISPUTED).await?;
         let epochs = listed.iter().filter_map(|object| {
             object.stem().parse().ok().map(Epoch).filter(|&it| object.path == dispute_path(it))

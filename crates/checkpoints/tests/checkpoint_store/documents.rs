@@ -243,3 +243,20 @@ fn a_manifest_that_is_being_discarded_after_a_disagreement_is_not_made_again() {
     fs::remove_file(last_in(&ledger, "manifests")).unwrap();
     assert_eq!(wait(store.mend_manifests()).unwrap().epoch(), trusted);
 }
+
+#[test]
+fn accepting_changed_results_covers_the_checkpoints_in_doubt_and_ends_only_their_halt() {
+    for is_log_in_doubt in [false, true] {
+        let mut ledger = Ledger::in_folder(1, 1);
+        ledger.run(1);
+        let (store, trusted) = (ledger.checkpoint_store.clone(), ledger.newest());
+        ledger.run(1);
+        if is_log_in_doubt {
+            wait(store.halt_for_order_log("a lane is short", None)).unwrap();
+        }
+        wait(store.halt_and_dispute("replicas disagree", trusted)).unwrap();
+        ledgerline_checkpoints::block_on(store.accept_changed_results(&[])).unwrap();
+        assert_eq!(wait(store.histories()).unwrap().reruns[0].1, trusted);
+        assert_eq!(wait(store.check_no_halt_marker()).is_err(), is_log_in_doubt);
+    }
+}

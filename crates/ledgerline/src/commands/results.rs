@@ -76,11 +76,10 @@ impl Results {
                  records must follow those. Start every broker, and run this command again",
             )??;
         }
-        checkpoint_store.accept_changed_results(&ends).await?;
+        let unchanged = checkpoint_store.accept_changed_results(&ends).await?;
         println!(
-            "The next start keeps whatever the events after epoch {} do then. Clients may have had \
-             other results for them.",
-            checkpoint_store.newest_manifest().await?.epoch()
+            "The next start keeps whatever the events after epoch {unchanged} do then. Clients may \
+             have had other results for them."
         );
         Ok(())
     }

@@ -20,6 +20,7 @@ use crate::outputs::parcels::Parcels;
 use crate::posted::lines::{Lines, Passage};
 use crate::schemas::records::RecordEncoder;
 use crate::sequencer::declare::{Declared, Envelope};
+use crate::sequencer::parts::{Parts, unless_damaged};
 use crate::sequencer::pass_on;
 use crate::spill::ResultPile;
 use crate::{Setup, StreamCounts};
@@ -53,6 +54,18 @@ pub(crate) struct Answers {
 }
 
 pub(crate) fn answer(
+    setup: &Setup,
+    place: (Epoch, LaneId),
+    declared: &Declared,
+    first_results: &[u64],
+    outcomes: &Outcomes,
+) -> Result<Answers, Malformed> {
+    let own = declared.envelopes.iter().chain(declared.records.iter().flatten());
+    let inputs = outcomes.bodies.iter().flatten().chain(own);
+    unless_damaged(inputs, make_answers(setup, place, declared, first_results, outcomes))
+}
+
+fn make_answers(
     setup: &Setup,
     (epoch, lane): (Epoch, LaneId),
     declared: &Declared,
@@ -177,31 +190,6 @@ pub(crate) fn answer(
     let digest = Digest { values: digest, names: Some(names) };
     answers.digest = declared.gets_receipt.then_some(digest);
     Ok(answers)
-}
-
-/// Reads several parts as one. No item spans two of them.
-struct Parts<'a> {
-    current: Reader<'a>,
-    later: std::slice::Iter<'a, Opened>,
-}
-
-impl<'a> Parts<'a> {
-    fn new(parts: &'a [Opened]) -> Parts<'a> {
-        Parts { current: Reader(&[]), later: parts.iter() }
-    }
-
-    /// Where the next item is.
-    #[inline]
-    fn reader(&mut self) -> &mut Reader<'a> {
-        if self.current.is_empty()
-            && let Some(next) = self.later.next()
-        {
-            // Long work on earlier parts may have passed since it was opened.
-            next.check_again();
-            self.current = Reader(next);
-        }
-        &mut self.current
-    }
 }
 
 impl Answers {

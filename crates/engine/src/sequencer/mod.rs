@@ -17,5 +17,6 @@ pub(crate) mod intake;
 pub(crate) mod lane;
 pub(crate) mod leadership;
 pub(crate) mod pages;
+mod parts;
 mod pass_on;
 pub(crate) mod receipts;

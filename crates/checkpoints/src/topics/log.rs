@@ -77,6 +77,16 @@ impl TopicLog {
         self.catalog = Arc::new(catalog);
     }
 
+    /// Forgets the saved records before `start`, at which a block begins. Says whether it had any.
+    pub fn drop_before(&mut self, start: u64) -> bool {
+        let saved = self.catalog.offsets();
+        let has_any = saved.start < start && start <= saved.end;
+        if has_any {
+            self.adopt(self.catalog.starting_at(start));
+        }
+        has_any
+    }
+
     /// Drops saved batches from memory until it takes at most `bytes`. Unsaved ones stay, so a
     /// caller whose memory is still short must hold new events back.
     pub fn shrink_to(&mut self, bytes: usize) {

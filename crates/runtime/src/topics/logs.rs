@@ -155,7 +155,16 @@ impl Logs {
         room_bytes: usize,
     ) {
         let mut guard = self.state.write();
-        let Some(state) = guard.as_mut().filter(|state| state.adopted < checkpoint) else { return };
+        let Some(state) = guard.as_mut() else { return };
+        if state.adopted >= checkpoint {
+            // Parts that were set aside are trimmed only as they are uploaded.
+            for catalog in catalogs {
+                if let Some(log) = state.logs.get(&catalog.partition()) {
+                    log.send_if_modified(|log| log.drop_before(catalog.offsets().start));
+                }
+            }
+            return;
+        }
         (state.adopted, state.is_set_aside) = (checkpoint, is_set_aside);
         for catalog in catalogs {
             let new = || Log::new(TopicLog::new(state.shelf.clone(), catalog.clone()));
@@ -177,5 +186,48 @@ impl State {
     fn holds(&self, id: PartitionId) -> bool {
         let known = id.partition().filter(|&partition| self.layout.knows(partition));
         known.is_some_and(|it| self.layout.sequencer_of(self.layout.lane_of(it)) == self.shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_checkpoints::CheckpointStore;
+    use ledgerline_config::CheckpointsConfig;
+    use ledgerline_protocol::topics::TopicBatch;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_earliest_offset_follows_the_retention_while_parts_that_were_set_aside_drain() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = folder.path().display().to_string();
+        let store = CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() });
+        let (shelf, id) = (store.unwrap().topics_shelf(0), PartitionId { topic: 0, index: 0 });
+        let mut catalogs = vec![Catalog::new(id, 0)];
+        for first in 0..3 {
+            let (epoch, bytes) = (Epoch(first + 1), "a batch".into());
+            let batch =
+                TopicBatch { first, count: 1, epoch, history: 0, newest_timestamp_ms: 0, bytes };
+            let additions = vec![(catalogs[first as usize].clone(), vec![batch])];
+            catalogs.extend(shelf.save(epoch, 1, additions).await.unwrap());
+        }
+        let (logs, layout) = (Logs::default(), Layout::default());
+        let (tables, expiring, lineage, topics, indexed) = Default::default();
+        let checkpoint = ledgerline_protocol::Checkpoint::genesis(&layout, []);
+        let manifest = Manifest {
+            checkpoint,
+            configuration: 0,
+            layout,
+            tables,
+            expiring,
+            lineage,
+            topics,
+            indexed,
+        };
+        logs.open((&manifest, ShardId(0)), Vec::new(), shelf, Histories::default());
+        logs.adopt(Epoch(3), true, vec![catalogs[3].clone()], 0);
+        logs.adopt(Epoch(2), false, vec![catalogs[2].starting_at(1)], 0);
+        let extent = logs.get(id).unwrap().borrow().extent();
+        assert_eq!((extent.start, extent.end), (1, 3));
     }
 }

@@ -11,7 +11,7 @@ use ledgerline_protocol::topics::{GroupAnswer, GroupCall, GroupRequest};
 use ledgerline_support::Bulletins;
 use tokio::time::timeout;
 
-use super::{Gateway, State};
+use super::{Gateway, Running, State};
 
 /// How long to wait after each try. A try is lost with the replica that was to order it.
 const GROUP_WAITS_MS: [u64; 8] = [150, 250, 500, 1000, 2000, 4000, 8000, 8000];
@@ -58,13 +58,18 @@ impl Gateway {
     ///
     /// Peers that fall silent may have stopped for a halt, which they first write to the store. A read
     /// would then add batches to the lanes that are whole, and the newer disks could not lift the halt.
+    /// So while a lane that has resumed may yet prove short, the word of the lanes' leaders must do.
     pub(crate) async fn reaches_ledger(&self) -> bool {
-        let Ok(store) = self.with_replica(|running| running.checkpoint_store.clone()).await else {
-            return false;
+        let ask = |running: &Running| {
+            (running.checkpoint_store.clone(), running.log.order.has_unused_lane())
         };
-        let marker = timeout(HALT_PATIENCE, store.check_no_halt_marker()).await;
+        let Ok((store, has_unused_lane)) = self.with_replica(ask).await else { return false };
+        let (marker, has_unused_lane) = tokio::join!(
+            timeout(HALT_PATIENCE, store.check_no_halt_marker()),
+            timeout(HALT_PATIENCE, has_unused_lane)
+        );
         let is_halted = matches!(marker, Ok(Err(error)) if !error.is_retryable());
-        !is_halted && self.read(&[]).await.is_ok()
+        !is_halted && (has_unused_lane == Ok(true) || self.read(&[]).await.is_ok())
     }
 
     /// Has lane 0 order the request. Returns its epoch and its answer, unless the ledger is stalled.

@@ -168,6 +168,10 @@ impl Order for ClusterOrder {
         self.order.until_read().filter(|_| !self.has_ended).map(FutureExt::boxed)
     }
 
+    fn has_unused_lane(&self) -> BoxFuture<'static, bool> {
+        self.order.has_unused_lane().boxed()
+    }
+
     fn ran(&self, epoch: Epoch) {
         self.order.ran(epoch);
     }

@@ -40,6 +40,11 @@ pub trait Order: Send + Sync {
         None
     }
 
+    /// Whether some lane has resumed and has had no record since, as the leaders of all lanes say.
+    fn has_unused_lane(&self) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
+    }
+
     /// Says that the replica has run some of this epoch, which took a batch of every lane.
     fn ran(&self, _epoch: Epoch) {}
 

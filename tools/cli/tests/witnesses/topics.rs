@@ -153,3 +153,30 @@ fn a_node_with_idle_clients_begins_no_epoch_when_its_peers_stop_for_a_halt() {
     cluster.transfer(last, "last");
     assert_eq!(cluster.balance(last), 12);
 }
+
+#[test]
+fn a_node_with_idle_clients_begins_no_epoch_before_a_lane_that_resumed_is_checked() {
+    let cluster = Cluster::of_shape("--shards 2 --replicas 2 --lanes 4 --brokers 0");
+    let nodes @ [witness, .., last] = ["node-0-0", "node-0-1", "node-1-1", "node-1-0"];
+    cluster.transfer(last, "first");
+    cluster.back_up("old");
+    (0..10).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
+    let port = cluster.config().nodes.into_iter().find(|node| node.name == last).unwrap().kafka;
+    cluster.kill(&[&nodes[..3], &LOGS].concat());
+    cluster.back_up("new");
+    cluster.restore_lane("old", 0);
+    let before = cluster.deposition(last);
+    cluster.launch(&LOGS);
+    eventually("the lane has resumed", || cluster.deposition(last) != before);
+    // It hears no peer, and from now on has a client for whose sake it doubts its links.
+    let _client = std::net::TcpStream::connect(port.unwrap()).unwrap();
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.launch(&[witness]);
+    eventually("all have stopped", || nodes.iter().all(|node| cluster.process(node).is_none()));
+
+    cluster.restore_logs("new");
+    cluster.succeeds(&format!("order-log recover {CONFIG}"));
+    cluster.launch(&nodes);
+    cluster.transfer(last, "last");
+    assert_eq!(cluster.balance(last), 12);
+}

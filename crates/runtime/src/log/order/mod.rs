@@ -211,6 +211,14 @@ impl OrderLog {
         })
     }
 
+    pub(super) fn has_unused_lane(&self) -> impl Future<Output = bool> + use<> {
+        let (client, lanes) = (self.client.clone(), self.witnesses.setup.identity.layout.lanes);
+        async move {
+            let histories = join_all((0..lanes).map(|lane| client.history(lane))).await;
+            histories.iter().any(replicas::is_unused)
+        }
+    }
+
     pub(super) fn ran(&self, epoch: Epoch) {
         self.witnesses.ran.send_modify(|last| *last = epoch.max(*last));
     }

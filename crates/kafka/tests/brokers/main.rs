@@ -5,6 +5,7 @@ mod early_batches;
 mod faults;
 #[path = "../forgery/mod.rs"]
 mod forgery;
+mod giant_batches;
 mod odd_batches;
 mod older_versions;
 mod quotas;

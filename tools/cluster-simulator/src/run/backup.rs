@@ -24,7 +24,7 @@ use super::scenario::{Scenario, Shape};
 use super::story::{reach, say};
 use super::{World, after, world};
 
-const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
+pub const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
 const OTHER_REGION: MachineId = MOST_MACHINES - 3;
 /// The name of each process that restores.
 pub const RESTORER: &str = "restore";
@@ -61,7 +61,7 @@ pub fn command<T: 'static>(
     (id, outcome)
 }
 
-async fn in_other_region<T: 'static>(main: impl AsyncFnOnce() -> Result<T> + 'static) -> T {
+pub async fn in_other_region<T: 'static>(main: impl AsyncFnOnce() -> Result<T> + 'static) -> T {
     let (_, outcome) = world(|world| command(world, (RESTORER, OTHER_REGION), main));
     loop {
         sleep(millis(50)).await;

@@ -138,6 +138,7 @@ fn a_new_case_never_inherits_the_finding_of_a_lost_one() {
     let call = |position| CallId { epoch: Epoch(1), position, kind: CallKind::Apply };
     wait(store.close_case(wait(store.open_case(call(0))).unwrap(), Finding::Poison)).unwrap();
     fs::remove_file(ledger.folder().join("poison/0000000000.case.json")).unwrap();
+    fs::remove_file(ledger.folder().join("copies/poison/0000000000.case.json")).unwrap();
     assert!(wait(store.open_case(call(1))).is_err());
     assert_eq!(wait(store.cases(&[])).unwrap(), []);
 }
@@ -241,4 +242,21 @@ fn a_manifest_that_is_being_discarded_after_a_disagreement_is_not_made_again() {
     fs::remove_file(ledger.folder().join("HALTED")).unwrap();
     fs::remove_file(last_in(&ledger, "manifests")).unwrap();
     assert_eq!(wait(store.mend_manifests()).unwrap().epoch(), trusted);
+}
+
+#[test]
+fn accepting_changed_results_covers_the_checkpoints_in_doubt_and_ends_only_their_halt() {
+    for is_log_in_doubt in [false, true] {
+        let mut ledger = Ledger::in_folder(1, 1);
+        ledger.run(1);
+        let (store, trusted) = (ledger.checkpoint_store.clone(), ledger.newest());
+        ledger.run(1);
+        if is_log_in_doubt {
+            wait(store.halt_for_order_log("a lane is short", None)).unwrap();
+        }
+        wait(store.halt_and_dispute("replicas disagree", trusted)).unwrap();
+        ledgerline_checkpoints::block_on(store.accept_changed_results(&[])).unwrap();
+        assert_eq!(wait(store.histories()).unwrap().reruns[0].1, trusted);
+        assert_eq!(wait(store.check_no_halt_marker()).is_err(), is_log_in_doubt);
+    }
 }

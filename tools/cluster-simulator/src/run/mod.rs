@@ -9,6 +9,7 @@ mod failover;
 mod faults;
 mod kafka;
 mod liveness;
+mod log_changes;
 mod machines;
 mod native_topics;
 mod object_store;
@@ -50,6 +51,7 @@ pub struct World {
     machines: Vec<Machine>,
     bucket: Bucket,
     followers: backup::Followers,
+    log_changes: log_changes::LogChanges,
     kafka: Kafka,
     clients: Clients,
     history: History,
@@ -87,6 +89,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             machines: machines::all(scenario),
             bucket: Bucket::default(),
             followers: Default::default(),
+            log_changes: Default::default(),
             kafka: Kafka::new(scenario.brokers, seed),
             clients: Clients::default(),
             history,

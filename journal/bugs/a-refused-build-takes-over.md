@@ -23,6 +23,6 @@ holds all events for the checkpoint of its stop.
 rebuilt embedded ledger work.
 
 **The first fix let an export lift the refusal,** as an independent test of it found, since commands ask for checkpoints
-by the same route. They now add `?keep_refusals`.
+by the same route. Theirs name the ledger in a header, and now lift nothing.
 It also refused a build whose environment had been put right, as `no_build_changes_a_result_after_the_loss_of_every_disk`
 found. A build that starts from the same checkpoint again is now compared afresh.

@@ -331,7 +331,7 @@ async fn ask(client: &reqwest::Client, url: &str) -> Result<Epoch> {
         epoch: Epoch,
     }
     loop {
-        let response = client.post(format!("{url}/v1/checkpoints?keep_refusals")).send().await?;
+        let response = client.post(format!("{url}/v1/checkpoints")).send().await?;
         match response.status().as_u16() {
             429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
             _ => return Ok(accepted(response)?.json::<Answer>().await?.epoch),

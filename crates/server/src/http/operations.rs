@@ -94,12 +94,12 @@ pub(super) struct CompleteCheckpoint {
 )]
 pub(super) async fn take_checkpoint(
     State(api): Shared,
-    axum::extract::RawQuery(query): axum::extract::RawQuery,
+    headers: axum::http::HeaderMap,
 ) -> Result<Json<CompleteCheckpoint>, Error> {
-    // Exports, the sink and reconfigurations need checkpoints too, and make way for no hotfix.
-    let epoch = match query.as_deref() {
-        Some("keep_refusals") => api.gateway.checkpoint().await?,
-        _ => api.gateway.checkpoint_on_request().await?,
+    // Only our own commands name the ledger. An export's checkpoint makes way for no hotfix.
+    let epoch = match headers.contains_key(ledgerline_runtime::status::LEDGER_HEADER) {
+        true => api.gateway.checkpoint().await?,
+        false => api.gateway.checkpoint_on_request().await?,
     };
     Ok(Json(CompleteCheckpoint { epoch: epoch.0 }))
 }

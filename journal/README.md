@@ -167,11 +167,14 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [backup-as-a-witness](backup-as-a-witness.md): a backup acts only on positive evidence.
 - [deriving-layouts](deriving-layouts.md): one derivation of a layout.
 - [ledger-settings](ledger-settings.md): the ledger owns its settings.
+- [limits-of-the-order-log](limits-of-the-order-log.md): which losses and stalls of the order log cannot be fixed.
 - [naming-histories](naming-histories.md): naming histories, so that no reader skips a record.
 - [one-memory-budget](one-memory-budget.md): keeping oversized batches within the memory budget.
 - [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
 - [running-time](running-time.md): ageing records by running time.
+- [second-copies](second-copies.md): the checkpoint store keeps a second copy of what cannot be made again.
 - [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.
+- [what-cannot-be-told-apart](what-cannot-be-told-apart.md): wrong answers whose two cases cannot be told apart.
 
 ## Tools for operators
 

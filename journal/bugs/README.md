@@ -207,6 +207,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An embedded ledger that started with a fast clock deleted its records](a-fast-clock-at-a-start-deletes-records.md)
 - [A build that had been refused took over, and its rollback left the ledger down](a-refused-build-takes-over.md)
 - [A reload of the sink's copy deleted the user's own data](a-reload-deletes-the-users-rows.md)
+- [A restart during a stall let rows expire](a-restart-in-a-stall-lets-rows-expire.md)
 - [A restore forgot the retention](a-restore-forgets-the-retention.md)
 - [A restore forgot the streams' settings](a-restore-forgets-the-streams.md)
 - [A return to a former registry by restarts decoded events wrongly](a-return-to-a-registry-is-ignored.md)
@@ -218,6 +219,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One wrong clock deleted every record of the native topics](a-wrong-clock-deletes-all-records.md)
 - [A wrong clock skipped the wait of starting over](a-wrong-clock-skips-the-wait.md)
 - [Accepted changes dropped the records of later transactions](accepted-changes-drop-later-outputs.md)
+- [`results accept-changes` let results change under their old history](accepted-changes-reach-further-back.md)
 - [`version activate` checked one build and activated another](activation-checks-another-build.md)
 - [A version was activated that could not parse the pending timers](activation-ignores-timers.md)
 - [aiokafka's producer hung after an oversized record](aiokafka-hangs-after-a-refused-batch.md)
@@ -229,7 +231,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One outdated file trimmed an outside Kafka's sources](an-old-file-trims-the-sources.md)
 - [An older version of an import hid a Protobuf field](an-older-import-drops-a-protobuf-field.md)
 - [An unknown schema id held its partition again and again](an-unknown-schema-id-holds-its-partition-again-and-again.md)
+- [A resize that 0.1 had begun could not be resumed](an-upgrade-cannot-resume-a-resize.md)
 - [`order-log apply` hung beside a dropped voter](apply-hangs-beside-a-dropped-voter.md)
+- [`order-log apply` did not end if it replaced both voters beside a dropped one](apply-hangs-if-both-voters-are-replaced.md)
 - [`order-log apply` succeeded before any lane had moved](apply-returns-before-lanes-move.md)
 - [A key that is an array was recorded as its first byte](array-keys.md)
 - [Avro's decimals and defaults were misread and miswritten](avro-decimals-and-defaults.md)
@@ -241,14 +245,18 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An event with a byte-order mark was rejected without a hint](byte-order-mark-in-an-event.md)
 - [A cancelled resize let an unchecked version through](cancel-skips-a-versions-checks.md)
 - [A build with another default changed stored rows](changed-default-changes-rows.md)
+- [`POST /v1/checkpoints` waited five minutes for another shard](checkpoint-request-hangs.md)
+- [Peers' connections outlasted their certificate's authority](connections-outlasted-their-authority.md)
 - [Many consumers took a node past its memory, and a few could stall the rest](consumers-overrun-memory.md)
 - [A cut token file became the token, and an emptied one revoked nothing](cut-and-emptied-token-files.md)
+- [A damaged spill file of outcomes could pass for a divergence](damaged-outcomes-pass-for-a-divergence.md)
 - [A consumer that died with its coordinator stayed a member](dead-consumer-stays-a-member.md)
 - [A product that fitted was rejected as an overflow](decimal-product-overflows.md)
 - [One denied topic stopped all sources](denied-topic-stops-all-sources.md)
 - [A node that was leaving or cut off made its clients forget the others](doubtful-metadata-strands-clients.md)
 - [A drill's ledger passed for the takeover while the backup was unreadable](drill-passes-for-the-takeover.md)
 - [A dropped voter that returned on an empty disk was ignored](dropped-voter-returns-empty.md)
+- [After an outage of the store, nodes offered records that retention had deleted](earliest-offset-lags-after-an-outage.md)
 - [Errors repeated the credentials in a server's refusal](errors-repeated-credentials.md)
 - [Two examples refused their own ledgers of 0.1](examples-refuse-their-older-ledgers.md)
 - [A later version refused an earlier one's export](export-of-a-dropped-version.md)
@@ -257,7 +265,10 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A follower's fast clock hid the backup's lag](fast-clock-hides-the-lag.md)
 - [A follower trusted a stale note of an embedded log's end](follower-trusts-a-stale-end.md)
 - [Garbled outcomes on disk passed for a divergence](garbled-outcomes-pass-for-a-divergence.md)
+- [Giant batches of an outside Kafka escaped the memory bound](giant-source-batches-overran-memory.md)
+- [A node that was given up could go on with old log servers](given-up-node-goes-on-with-old-servers.md)
 - [Giving up two of three log servers left answers on one disk](giving-up-servers-leaves-one-disk.md)
+- [A hotfix's checkpoint lapsed before the archive did](handover-lapses-before-the-archive.md)
 - [The moments after a hotfix could not be restored](hotfix-makes-moments-unrestorable.md)
 - [Records lost the ledger's headers over HTTP](http-hides-headers.md)
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
@@ -268,17 +279,27 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
+- [A late follower took another history for a gap](late-follower-takes-another-history.md)
+- [`layout apply` took away what a restore had kept](layout-apply-undoes-a-restore.md)
 - [A lease was renewed without its backup](lease-renewed-without-its-backup.md)
+- [A node's check of its links could make the ledger halt twice](link-check-adds-a-batch-before-a-halt.md)
+- [A log server ended with no message](log-server-ends-without-a-word.md)
 - [Long polls locked writers and probes out](long-polls-locked-writers-out.md)
+- [Replicas disagreed after one had started without lost keys](lost-keys-halt-the-ledger.md)
 - [Losing the manifest of a resize ended the ledger](lost-manifest-of-a-resize.md)
 - [A lost manifest stopped every node](lost-manifest-stops-every-node.md)
+- [A lost file of results or keys needed a backup](lost-results-need-a-backup.md)
 - [A lost segment and an outage of the store stopped a shard](lost-segment-and-an-outage.md)
 - [A lost segment hid intact records](lost-segment-hides-intact-records.md)
 - [Losing the newest settings brought back a shorter retention](lost-settings-bring-back-older-ones.md)
 - [Moving the checkpoint store left the log servers with two arbiters](moved-store-forks-the-order-log.md)
 - [Moving or starting over left records behind](moves-leave-records-behind.md)
+- [A new backup got a gap](new-backup-gets-a-gap.md)
 - [A newcomer with another assignor evicted a group after a failover](newcomer-evicts-a-group.md)
 - [Old log disks set the backup back](old-log-disks-set-the-backup-back.md)
+- [A lost segment of release 0.2, or of a restore, still hid intact records](old-segment-hides-intact-records.md)
+- [One damaged file in a backup blocked a takeover](one-damaged-file-blocks-a-takeover.md)
+- [One lost document could keep a ledger down, or undo a decision](one-lost-document-undoes-a-decision.md)
 - [Oversized batches overran a node's memory, at every start](oversized-batches-overran-memory.md)
 - [A planned move published outputs a second time](planned-move-repeats-outputs.md)
 - [Remembered producers took a node past its memory, and kept new ones waiting](producers-overrun-memory.md)
@@ -297,13 +318,17 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
 - [A restore did not notice a lost segment](restore-drops-a-missing-segment.md)
 - [A restore took a changed default](restore-takes-a-changed-default.md)
+- [A ledger that was restored onto Kafka could not be backed up](restored-ledger-gets-no-backup.md)
 - [Two restores took the same leader epoch](restores-share-a-leader-epoch.md)
 - [A result that deserializers refuse had no header](results-that-consumers-refuse.md)
+- [Results waited though Kafka and the ledger ran](results-waited-though-kafka-ran.md)
+- [A region that returned after a failover answered again](returning-region-answers.md)
 - [A removed token worked for 30 s on a new Kafka connection](revoked-token-on-a-new-connection.md)
 - [A rival founder overwrote a new lane](rival-founders-overwrite-a-lane.md)
 - [Rows expired while a full order log stalled the ledger](rows-expire-in-a-stall.md)
 - [The same bytes were said to differ](same-body-said-to-differ.md)
 - [An event without a scope hung on a row that was never committed](scouts-on-impossible-rows.md)
+- [A log server that had missed a move of the store could fork a lane](server-that-missed-a-move-forks-a-lane.md)
 - [The shared log acknowledged a write that it had lost](shared-log-acknowledges-a-lost-write.md)
 - [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
@@ -312,6 +337,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)
 - [On a slow ledger, `layout apply` ran round after round](slow-ledger-runs-every-round.md)
 - [A slow resize closed every Kafka port at once](slow-resize-closes-every-port.md)
+- [Small files piled up in the checkpoint store](small-files-pile-up.md)
+- [Small holes in failing over](small-holes-in-failing-over.md)
+- [Sources were never trimmed after a move](sources-untrimmed-after-a-move.md)
 - [A zone with most of the nodes kept its clients while it was split off](split-off-zone-keeps-its-clients.md)
 - [An event got a time from before a pause](stale-time-after-a-pause.md)
 - [Starting over activated a version unchecked](starting-over-activates-a-version.md)
@@ -329,4 +357,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Timers of two streams fired out of order](timers-of-two-streams-fire-out-of-order.md)
 - [A bucket that lists in no order left holes in the backup](unordered-listing-leaves-holes.md)
 - [Results that Kafka had yet to take filled the memory](unpublished-results-filled-the-memory.md)
+- [`verify` ran out of memory on long runs](verify-ran-out-of-memory.md)
 - [A web page under a name without a dot could read a ledger without tokens](web-pages-under-names-without-a-dot.md)
+- [A resize was approved though its nodes could not reach each other](wrong-mesh-address-stalls-a-resize.md)

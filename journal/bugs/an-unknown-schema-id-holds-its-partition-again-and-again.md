@@ -16,3 +16,6 @@ registry's lag.
 
 **The test.** `an_id_counts_as_missing_only_once_the_registry_has_denied_it_for_long`. Its new assertion was not run
 without the fix.
+
+An independent test of the fix, by a model, showed that cost (`old_denial_rejects_a_new_schema`). An id is now forgotten
+ten minutes after its last denial.

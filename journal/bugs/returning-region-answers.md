@@ -15,3 +15,7 @@
 **The test.** Those of `tools/cli/tests/backup/returns.rs`, and the last act of `simulate-cluster --backup`.
 
 That act's first runs failed under a lease, in 4 of 33 seeds. The lease read its clock through rustix, which bypasses the C library, so it ran on the real machine's time and never lapsed. It now asks the C library. Real ledgers were not affected.
+
+**The first fix overlooked a fence** if the ledger had a lease from another backup, or `backup.json` was damaged, as an
+independent test of it, by a model, found (`returning_region_overlooks_the_fence`). Both are mended, and tested by
+`neither_another_backups_lease_nor_a_damaged_root_hides_a_fence`. A lost `fence-begun.json` still hides it.

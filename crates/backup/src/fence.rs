@@ -17,7 +17,7 @@ use crate::chunk::Cursor;
 use crate::points::PointName;
 use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
-use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
+use crate::{Backup, Damage, ROOT, Root, SPARE_ROOT, millis, now_ms, of_backup};
 
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
@@ -72,7 +72,13 @@ pub async fn shows_fence(files: &Files, ledger: u64) -> Result<bool> {
     match files.get(BEGUN).await {
         Err(error) if error.is_missing() => Ok(false),
         Err(error) => Err(error.into()),
-        Ok(_) => Ok(files.read::<Root>(ROOT).await?.ledger == ledger),
+        Ok(_) => {
+            let root: Root = match files.read(ROOT).await {
+                Ok(root) => root,
+                Err(_) => files.read(SPARE_ROOT).await?,
+            };
+            Ok(root.ledger == ledger)
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Looking up schemas for a replica, until the registry answers or the replica ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -25,8 +25,9 @@ const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// A registry's server may lag behind the one that gave a producer its id. So it must deny an id for this
 /// long without a break. Later events with that id then need only one more denial.
 const DENIAL: Duration = Duration::from_secs(90);
-/// So many such ids are remembered.
+/// So many such ids are remembered, each for so long after its last denial. It may yet be given out.
 const MOST_DENIED: usize = 4096;
+const DENIAL_LASTS: Duration = Duration::from_secs(600);
 const AFTER_DENIAL: Duration = Duration::from_secs(1);
 /// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
 const LIKELY_IDS: std::ops::Range<u32> = 1..1 << 24;
@@ -47,8 +48,8 @@ struct Shared {
     turns: Semaphore,
     /// The last failure of each look-up that is still open.
     failures: Mutex<BTreeMap<(u32, LaneId), String>>,
-    /// The ids that the registry has denied for long enough.
-    denied: Mutex<BTreeSet<u32>>,
+    /// The ids that the registry has denied for long enough, and when it last did.
+    denied: Mutex<BTreeMap<u32, Instant>>,
     inputs: Inputs,
     ended: CancellationToken,
 }
@@ -136,13 +137,14 @@ impl Shared {
 
     fn believes_denial(&self, id: u32, since: &mut Option<Instant>) -> bool {
         let mut denied = self.denied.lock();
-        if since.get_or_insert_with(Instant::now).elapsed() >= DENIAL {
+        let stands = denied.remove(&id).is_some_and(|last| last.elapsed() < DENIAL_LASTS);
+        if stands || since.get_or_insert_with(Instant::now).elapsed() >= DENIAL {
             if denied.len() >= MOST_DENIED {
                 denied.clear();
             }
-            denied.insert(id);
+            denied.insert(id, Instant::now());
         }
-        denied.contains(&id) || !LIKELY_IDS.contains(&id)
+        denied.contains_key(&id) || !LIKELY_IDS.contains(&id)
     }
 
     async fn ask(&self, id: u32) -> Result<Found> {
@@ -255,6 +257,8 @@ mod tests {
             finder.0.take_turn(LaneId(0), 7, &mut denied_since.map(|since| since - DENIAL)).await
         );
         assert!(finder.0.take_turn(LaneId(1), 7, &mut None).await, "later events wait again");
+        finder.0.denied.lock().insert(8, Instant::now() - DENIAL_LASTS);
+        assert!(!finder.0.believes_denial(8, &mut None));
         assert!(finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
         assert!(troubles.alert("node").is_none());
     }

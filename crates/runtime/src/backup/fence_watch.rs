@@ -2,7 +2,8 @@
 //! failover does not answer beside the ledger that has replaced it.
 //!
 //! A backup that cannot be read stops nothing, as the ledger would otherwise depend on a second region.
-//! Only a lease covers that case. A node that has one needs no look, as a fence ends its renewals.
+//! Only a lease covers that case. A node that has one from its only backup needs no look, as a fence
+//! ends its renewals.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -68,7 +69,7 @@ impl<'a> FenceWatch<'a> {
     }
 
     async fn look(&self, reports: &[Report]) -> Option<Replaced> {
-        if reports.is_empty() || self.backups.lease.is_required() {
+        if reports.is_empty() || reports.len() == 1 && self.backups.lease.is_required() {
             return None;
         }
         let looks = Vec::from_iter(reports.iter().map(|report| Box::pin(self.find_fence(report))));

@@ -44,6 +44,24 @@ fn a_ledger_runs_while_its_backup_is_out_of_reach_and_stops_once_it_sees_a_fence
 }
 
 #[test]
+fn neither_another_backups_lease_nor_a_damaged_root_hides_a_fence() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let running =
+        (site.serve("old", "--from tables"), known_follower(&site, &traffic, "--to backup"));
+    let leasing = "backup follow --config old/ledgerline.toml --to grantor --lease 10s";
+    let _grantor = site.start("grantor", leasing);
+    eventually("the lease counts", || {
+        site.run("backup list --from grantor").ok()?.find("a lease of")
+    });
+    drop(running);
+    site.succeeds(FENCE);
+    fs::write(site.path("backup/backup.json"), "garbled").unwrap();
+    let mut ledger = site.start("again", "serve --dir old");
+    assert!(!eventually("it exits", || ledger.0.try_wait().unwrap()).success());
+    assert_holds(&site.read("again.log"), REPLACED);
+}
+
+#[test]
 fn the_fence_of_another_ledgers_backup_in_the_same_place_stops_nothing() {
     let site = Site::new();
     drop((site.serve("old", "--from tables"), site.follow("old", "backup")));

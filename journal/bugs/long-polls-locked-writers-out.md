@@ -10,7 +10,7 @@ connection from the sweeps if its token could write, or if the ledger had no tok
 each call made up to a hundred reads.
 
 **The fix.** A connection that must close ends its long poll with an ordinary page. Only writes keep a connection from
-the sweeps. Readers count toward a flood, in which each keeps its place only briefly, so a backlog of them is passed as
+the sweeps. Readers count toward their own flood, in which each keeps its place only briefly, so a backlog of them is passed as
 quickly as one of strangers. A `read` token's request gets one more second. Calls of `/v1/groups` take room, and share
 one listing at a time.
 

@@ -140,17 +140,18 @@ pub(super) async fn serve(
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (sweeps, mut swept_at) = (Arc::new(Notify::new()), Instant::now());
-    let mut floods = Floods::new(most, tenure);
+    // Readers have a flood of their own, which leaves a slow writer time for its handshake.
+    let [mut strangers, mut readers] = [(); 2].map(|()| Floods::new(most, tenure));
     // One connection is accepted beyond the bound, and waits here. That shows when clients began to
     // wait, and none in the backlog has come before then.
     let (mut next, mut waiting_since) = (None, None::<Moment>);
-    let start = |socket, made_after, waiting_since: Option<Moment>, floods: &Floods| {
+    let start = |socket, made_after, waiting_since: Option<Moment>, floods: [&Floods; 2]| {
         let unread_for = waiting_since.map_or(Duration::ZERO, |it| Moment::now().since(it));
         let connection = Connection { pauses: pauses.clone(), made_after, unread_for };
         let endings = (closing.child_token(), sweeps.clone());
         let (usage, acceptor, router) = (Arc::<Use>::default(), acceptor.clone(), router.clone());
         let conversation = converse((socket, connection, usage.clone()), acceptor, router, endings);
-        within_tenure(conversation, floods.tenure(), usage)
+        within_tenure(conversation, floods.map(Floods::tenure), usage)
     };
     loop {
         let count = pauses.count();
@@ -161,7 +162,12 @@ pub(super) async fn serve(
             let failure = (0..2 * BACKLOG).find_map(|_| {
                 match next.take().map_or_else(|| accept_waiting(&listener), Ok) {
                     Ok(socket) if connections.len() < most_after_a_pause => {
-                        connections.spawn(start(socket, made_after, waiting_since, &floods));
+                        connections.spawn(start(
+                            socket,
+                            made_after,
+                            waiting_since,
+                            [&strangers, &readers],
+                        ));
                     }
                     Ok(_closed_unread) => {}
                     Err(error) => return Some(error),
@@ -174,7 +180,7 @@ pub(super) async fn serve(
             }
         }
         if let Some(socket) = next.take_if(|_| connections.len() < most) {
-            connections.spawn(start(socket, made_after, waiting_since, &floods));
+            connections.spawn(start(socket, made_after, waiting_since, [&strangers, &readers]));
         }
         if next.is_some() {
             waiting_since.get_or_insert_with(Moment::now);
@@ -189,7 +195,8 @@ pub(super) async fn serve(
             }
         }
         let is_crowded = connections.len() >= most || waiting_since.is_some();
-        floods.update(is_crowded);
+        strangers.update(is_crowded);
+        readers.update(is_crowded);
         if is_crowded && swept_at.elapsed() >= SWEEP_INTERVAL {
             swept_at = Instant::now();
             sweeps.notify_waiters();
@@ -197,11 +204,11 @@ pub(super) async fn serve(
         tokio::select! {
             () = closing.cancelled() => break,
             _ = heartbeat.tick() => {}
-            Some(ending) = connections.join_next() => {
-                if matches!(ending, Ok(Ending::Evicted)) {
-                    floods.note_eviction();
-                }
-            }
+            Some(ending) = connections.join_next() => match ending {
+                Ok(Ending::StrangerEvicted) => strangers.note_eviction(),
+                Ok(Ending::ReaderEvicted) => readers.note_eviction(),
+                _ => {}
+            },
             accepted = listener.accept(), if next.is_none() => match accepted {
                 Ok((socket, _)) => next = Some(socket),
                 Err(error) => {
@@ -217,27 +224,37 @@ pub(super) async fn serve(
 }
 
 enum Ending {
-    /// It has written nothing, and was made to give up its place.
-    Evicted,
+    StrangerEvicted,
+    ReaderEvicted,
     Other,
 }
 
-/// Drops the conversation if it is still a stranger's when its tenure ends, and ends a reader's.
+/// Drops the conversation if it is still a stranger's when that tenure ends. A reader's is asked to end.
 async fn within_tenure(
     conversation: impl Future<Output = Ending>,
-    tenure: impl Future<Output = ()>,
+    [as_stranger, as_reader]: [impl Future<Output = ()>; 2],
     usage: Arc<Use>,
 ) -> Ending {
-    let mut conversation = pin!(conversation);
+    let has_outstayed = async {
+        as_stranger.await;
+        usage.is_strangers()
+    };
+    let dismiss_reader = async {
+        as_reader.await;
+        while usage.is_strangers() {
+            tokio::time::sleep(LEAST_TENURE).await;
+        }
+        if !usage.has_written.load(Relaxed) {
+            usage.leaving.cancel();
+        }
+        std::future::pending().await
+    };
     tokio::select! {
         biased;
-        ending = &mut conversation => return ending,
-        () = tenure => {}
+        ending = conversation => ending,
+        true = has_outstayed => Ending::StrangerEvicted,
+        never = dismiss_reader => never,
     }
-    if !usage.has_written.load(Relaxed) {
-        usage.leaving.cancel();
-    }
-    if usage.is_strangers() { Ending::Evicted } else { conversation.await }
 }
 
 /// A connection's errors are its client's business, so they are not reported.
@@ -254,7 +271,7 @@ async fn converse(
     let mut ending = pin!(closing.run_until_cancelled(evicted));
     let socket = tokio::select! {
         biased;
-        _ = &mut ending => return Ending::Evicted,
+        _ = &mut ending => return Ending::StrangerEvicted,
         secured = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket)) => secured,
     };
     let Ok(Ok(socket)) = socket else { return Ending::Other };
@@ -281,14 +298,14 @@ async fn converse(
     usage.leaving.cancel();
     let has_ended = timeout(STRANGER_PATIENCE, connection.as_mut()).await.is_ok();
     if usage.is_strangers() {
-        return Ending::Evicted;
+        return Ending::StrangerEvicted;
     }
     match has_ended {
         true => {}
         false if usage.may_write.load(Relaxed) || closing.is_cancelled() => _ = connection.await,
         false => _ = timeout(READER_PATIENCE, connection).await,
     }
-    if usage.has_written.load(Relaxed) { Ending::Other } else { Ending::Evicted }
+    if usage.has_written.load(Relaxed) { Ending::Other } else { Ending::ReaderEvicted }
 }
 
 #[cfg(test)]

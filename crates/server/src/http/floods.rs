@@ -1,5 +1,5 @@
 //! Getting through the listen backlog quickly while strangers keep it full. Connections that only read
-//! count as strangers here.
+//! are counted in the same way, but apart.
 //!
 //! Sweeps leave a new connection a second or two, which a slow client may need. At that pace a
 //! probe behind thousands of strangers would time out. So once sweeps have found many strangers,

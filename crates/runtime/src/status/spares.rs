@@ -69,11 +69,12 @@ pub(super) fn crews<'a>(
         && unserved(&mut running.iter().filter(|status| status.has_build_of(named))).is_none()
     {
         left.retain(|status| status.has_build_of(named));
-        if running.iter().flat_map(|status| &status.engine).any(|engine| engine.wants_name)
-            && unserved(&mut running.iter().filter(|status| !status.has_build_of(named))).is_none()
-        {
-            return Err(Lack::Contest);
-        }
+    }
+    // A replica that does not hear its sibling of the named build keeps bidding for the name.
+    let mut whole = running.clone();
+    keep_partnered(&mut whole, Status::has_build_of);
+    if whole.iter().any(|own| whole.iter().any(|rival| own.contends_with(rival))) {
+        return Err(Lack::Contest);
     }
     if !keep_partnered(&mut left, Status::has_build_of) {
         return Err(Lack::Build);
@@ -132,6 +133,14 @@ impl Status {
         let [own, others] =
             [self, other].map(|status| status.engine.as_ref().map(|engine| &engine.build));
         own == others
+    }
+
+    fn contends_with(&self, rival: &Status) -> bool {
+        let misses_rival = rival.shard == self.shard && !rival.reaches(self);
+        let wants_name = self.engine.as_ref().is_some_and(|engine| engine.wants_name);
+        !self.has_build_of(rival)
+            && !self.has_standing(Standing::Named)
+            && (wants_name || misses_rival)
     }
 
     fn reaches(&self, peer: &Status) -> bool {

@@ -230,6 +230,7 @@ fn another_build_is_no_spare_for_a_named_one_that_lives_and_is_cut_off() {
     assert!(matches!(split.results, Flow::Stopped(_)));
     let contested = overview_after(halfway(|cluster| cluster.engine(1).wants_name = true));
     assert!(matches!(contested.results, Flow::Partial(_)));
+    assert_eq!(overview_after(halfway(|cluster| cluster.cut(0, 1))).results, contested.results);
 }
 
 #[test]

@@ -171,8 +171,9 @@ fn results_that_the_publisher_was_never_given_come_from_the_checkpoints() {
 fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back() {
     let mut ledger = Ledger::create(TestCluster::kafka(1));
     ledger.checkpoint(2);
-    let mut files = std::fs::read_dir(ledger.kafka.dir().join("store/data/0000-4096")).unwrap();
-    let file = files.next().unwrap().unwrap().path();
+    let files = std::fs::read_dir(ledger.kafka.dir().join("store/data/0000-4096")).unwrap();
+    let file = files.map(|file| file.unwrap().path()).min().unwrap();
+    std::fs::remove_file(file.with_extension("results.copy")).unwrap();
     let original = std::fs::read(&file).unwrap();
     std::fs::write(&file, vec![0; original.len()]).unwrap();
     let replica = ledger.replica();

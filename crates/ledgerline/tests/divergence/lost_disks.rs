@@ -64,6 +64,7 @@ impl Cluster {
     fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.ledger.nodes[node].dir()).unwrap();
         let _ = fs::remove_dir_all(self.path("store/answers"));
+        let _ = fs::remove_dir_all(self.path("store/copies/answers"));
     }
 
     /// Starts the rebuild on a node, and returns the row that it then has, or its last words.

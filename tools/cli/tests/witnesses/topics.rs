@@ -1,5 +1,7 @@
 //! What consumers of native topics are told once offsets have been used again.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::ops::ControlFlow::Continue;
 use std::time::Duration;
 
@@ -21,6 +23,13 @@ fn as_client<T>(cluster: &Cluster, attempt: impl AsyncFn(Client) -> Result<T>) -
         outcome.is_some()
     });
     outcome.unwrap()
+}
+
+/// A connection counts as a client only once it has sent something. This sends ApiVersions.
+fn idle_client(address: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(&[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0]).unwrap();
+    socket
 }
 
 /// Returns the offset that the event is acknowledged with.
@@ -142,7 +151,7 @@ fn a_node_with_idle_clients_begins_no_epoch_when_its_peers_stop_for_a_halt() {
     cluster.back_up("new");
     // The first shard finds the loss and stops, which leaves `last` to doubt that it is connected.
     cluster.restore_lane("old", 0);
-    let _client = std::net::TcpStream::connect(port.unwrap()).unwrap();
+    let _client = idle_client(&port.unwrap());
     cluster.launch(&LOGS);
     eventually("all have stopped", || nodes.iter().all(|it| cluster.process(it).is_none()));
     cluster.await_halt();
@@ -169,8 +178,8 @@ fn a_node_with_idle_clients_begins_no_epoch_before_a_lane_that_resumed_is_checke
     cluster.launch(&LOGS);
     eventually("the lane has resumed", || cluster.deposition(last) != before);
     // It hears no peer, and from now on has a client for whose sake it doubts its links.
-    let _client = std::net::TcpStream::connect(port.unwrap()).unwrap();
-    std::thread::sleep(Duration::from_secs(4));
+    let _client = idle_client(&port.unwrap());
+    std::thread::sleep(Duration::from_secs(2));
     cluster.launch(&[witness]);
     eventually("all have stopped", || nodes.iter().all(|node| cluster.process(node).is_none()));
 

@@ -26,3 +26,5 @@ rebuilt embedded ledger work.
 by the same route. Theirs name the ledger in a header, and now lift nothing.
 It also refused a build whose environment had been put right, as `no_build_changes_a_result_after_the_loss_of_every_disk`
 found. A build that starts from the same checkpoint again is now compared afresh.
+A supervisor could still spoil a rollback, since a sibling that it had just restarted counted as a spare
+(`supervised_rollback_leaves_the_ledger_down`). One of another build no longer does. Only that script tests it.

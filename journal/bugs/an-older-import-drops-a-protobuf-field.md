@@ -15,3 +15,6 @@ that had removed (`newer_import_drops_a_protobuf_field`).
 **What it costs.** One more request for each such reference, which counts toward the limit of 64.
 
 **The test.** `no_version_of_a_protobuf_file_hides_a_field_of_another`, which failed before.
+
+A second test found that the schema's own version could cut an integer which another had widened (`united_imports`). The
+wider type now counts: `an_integer_has_the_width_of_the_widest_version`.

@@ -40,9 +40,9 @@ pub struct Report {
     /// Whether every shard has a node, and the ledger waits only for one build to have one of each.
     #[serde(default)]
     pub awaits_rollout: bool,
-    /// The nodes that have said that they are about to stop.
+    /// The nodes that have said that they are about to stop, or that run another build.
     #[serde(skip)]
-    pub leaving: Vec<NodeId>,
+    pub unfit_spares: Vec<NodeId>,
     /// Whether it has heard from every shard, read its lanes to their ends, and keeps up. It also
     /// counts as caught up while it awaits a rollout, which would otherwise wait for it in turn.
     pub caught_up: bool,

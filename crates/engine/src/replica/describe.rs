@@ -15,6 +15,8 @@ impl Replica {
         let answered_earlier = (self.lanes.iter().zip(batches.released()))
             .filter_map(|(lane, (id, released))| Some((id, lane.receipts.beyond(released)?)));
         let Candidacy { claim, standing, wants_name, .. } = context.builds.candidacy;
+        let strangers =
+            context.layout().all_nodes().filter(|&node| context.builds.is_stranger(node));
         Report {
             done: context.done,
             released: batches.released().collect(),
@@ -27,7 +29,7 @@ impl Replica {
             standing,
             wants_name,
             awaits_rollout: context.builds.awaits_rollout(context.now),
-            leaving: self.leavers.nodes().collect(),
+            unfit_spares: self.leavers.nodes().chain(strangers).collect(),
             caught_up: self.is_caught_up(),
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),

@@ -149,7 +149,14 @@ impl<'a> Compiler<'a> {
             let Definition::Message(earlier, _) = earlier else { continue };
             for other in &earlier.field {
                 let number = other.number().cast_unsigned();
-                if fields.iter().all(|own| own.number != number && *own.name != *other.name()) {
+                if let Some(own) = fields.iter_mut().find(|own| own.number == number) {
+                    own.kind = match (own.kind, other.r#type()) {
+                        (Kind::Int32, Type::Int64) => Kind::Int64,
+                        (Kind::Uint32, Type::Uint64) => Kind::Uint64,
+                        (Kind::Sint32, Type::Sint64) => Kind::Sint64,
+                        (kind, _) => kind,
+                    };
+                } else if fields.iter().all(|own| *own.name != *other.name()) {
                     let field = self.field(name, other, false);
                     let is_many = matches!(field.shape, Shape::List | Shape::Map);
                     fields.push(Field {

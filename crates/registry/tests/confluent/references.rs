@@ -67,3 +67,14 @@ async fn no_version_of_a_protobuf_file_hides_a_field_of_another() {
         );
     }
 }
+
+#[test]
+fn an_integer_has_the_width_of_the_widest_version() {
+    let texts =
+        ["uint64", "uint32"].map(|kind| format!("message R {{ optional {kind} value = 1; }}"));
+    let record = framed(&[0, 8, 0x8f, 0x80, 0x80, 0x80, 0x10]);
+    assert_eq!(
+        read(&compile(Protobuf, &texts).unwrap(), &record),
+        Ok(One { value: (1_u64 << 32) + 15 })
+    );
+}

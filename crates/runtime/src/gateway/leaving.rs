@@ -41,12 +41,12 @@ impl Gateway {
     /// Operators can stop their clients before a hotfix, but not the timers. A build that is being
     /// rolled back to gets its way with the clients running.
     async fn hold_for_leaving(&self) -> Option<Hold> {
-        let leaving = self.report_if_sound().await?.leaving;
+        let unfit = self.report_if_sound().await?.unfit_spares;
         let parts = |running: &Running| {
             (running.node, running.identity.clone(), running.checkpoint_store.clone())
         };
         let (own, identity, store) = self.with_replica(parts).await.ok()?;
-        let gone = [vec![own], leaving, self.unreachable_peers()].concat();
+        let gone = [vec![own], unfit, self.unreachable_peers()].concat();
         if !identity.layout.nodes_of(own.shard).all(|node| gone.contains(&node)) {
             return None;
         }

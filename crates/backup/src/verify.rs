@@ -15,6 +15,9 @@ use crate::points::{INDEXES_AT_ONCE, PointName, documents_paths};
 use crate::stretches::{Reach, reach_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
+/// So many points may be written while one follower copies a checkpoint.
+const RIVAL_POINTS: usize = 4;
+
 /// What reading a whole backup has shown.
 #[derive(Default)]
 pub struct Findings {
@@ -95,9 +98,27 @@ impl Check<'_> {
         // A follower may have written one since they were listed.
         let now = backup.points().await?;
         for lost in expected.iter().filter(|it| !points.contains(it) && !now.contains(it)) {
-            self.note::<()>(Err(backup.files.missing(&lost.path()).into()))?;
+            if !self.was_let_go(*lost, &points).await {
+                self.note::<()>(Err(backup.files.missing(&lost.path()).into()))?;
+            }
         }
         Ok(())
+    }
+
+    /// Whether the writer of a recent point has not kept this one. A second follower may have listed it
+    /// just before, and kept it in a later point.
+    async fn was_let_go(&self, name: PointName, points: &[PointName]) -> bool {
+        for &later in points.iter().rev().take(RIVAL_POINTS).filter(|&&later| later > name) {
+            if self
+                .backup
+                .point(later)
+                .await
+                .is_ok_and(|point| !point.kept.is_empty() && !point.kept.contains(&name))
+            {
+                return true;
+            }
+        }
+        false
     }
 
     async fn span(&mut self, span: &Span) -> Result<()> {

@@ -24,9 +24,13 @@ const KEPT_CHECKPOINTS: usize = 3;
 
 pub async fn check(scenario: &'static Scenario) {
     let fail = |promise, error| world(|world| world.fail(promise, format!("{error:#}")));
-    let results = take_saved_results(scenario).await;
-    results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
-    reach("publishing what the last checkpoint holds", work_left).await;
+    // Requests whose clients gave up may still be running, and a newer checkpoint then has their results.
+    let (manifests, mut taken) = (|| Some(world(|world| world.bucket.past.len())), None);
+    while std::mem::replace(&mut taken, manifests()) != taken {
+        let results = take_saved_results(scenario).await;
+        results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
+        reach("publishing what the last checkpoint holds", work_left).await;
+    }
 
     os::set_weather(Weather { window_bytes: 1 << 20, ..Weather::default() });
     let moments = world(|world| {

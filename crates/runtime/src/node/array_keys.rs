@@ -35,6 +35,21 @@ pub(crate) async fn check_widths(
     Ok(())
 }
 
+/// As [`check_widths`], but it passes over lost files. This node may be the one that can put them back.
+pub(super) async fn check_widths_at_a_start(
+    version: &Arc<Application>,
+    running: &Identity,
+    store: &CheckpointStore,
+) -> Result<()> {
+    match check_widths(version, running, store).await {
+        Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
+            tracing::warn!("the widths of stored keys cannot be checked: {error:#}");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
 /// Approves a configuration with whole indexes, if the running one has partial entries, and says whether it
 /// has.
 pub(super) async fn rebuild_indexes(

@@ -388,7 +388,7 @@ impl Node {
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
             patiently(|| store.check_forms(identity, application)).await?;
-            array_keys::check_widths(application, identity, store).await?;
+            array_keys::check_widths_at_a_start(application, identity, store).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;

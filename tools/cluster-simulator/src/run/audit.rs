@@ -26,8 +26,9 @@ pub async fn check(scenario: &'static Scenario) {
     let fail = |promise, error| world(|world| world.fail(promise, format!("{error:#}")));
     // Requests whose clients gave up may still be running, and a newer checkpoint then has their results.
     let (manifests, mut taken) = (|| Some(world(|world| world.bucket.past.len())), None);
+    let mut counts = BTreeMap::new();
     while std::mem::replace(&mut taken, manifests()) != taken {
-        let results = take_saved_results(scenario).await;
+        let results = take_saved_results(scenario, &mut counts).await;
         results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
         reach("publishing what the last checkpoint holds", work_left).await;
     }
@@ -70,13 +71,19 @@ fn open(scenario: &Scenario, bucket: &str) -> CheckpointStore {
 }
 
 /// Any result that the last checkpoint counts must have been saved, and be the one that was given.
-async fn take_saved_results(scenario: &Scenario) -> Result<()> {
+/// `counts` says how many of each partition have been checked already.
+async fn take_saved_results(
+    scenario: &Scenario,
+    counts: &mut BTreeMap<ledgerline_protocol::Partition, u64>,
+) -> Result<()> {
     let store = open(scenario, EVER);
     let lanes = store.newest_manifest().await?.checkpoint.lanes;
     for (partition, count) in lanes.iter().flat_map(LaneState::result_counts) {
         // Only segments hold the results of produced events, and consumers have read them all.
         let is_consumed = scenario.has_native_topics && !partition.is_posted();
-        let mut next = if is_consumed { world(|it| it.history.result_count(partition)) } else { 0 };
+        let checked = counts.insert(partition, count).unwrap_or(0);
+        let mut next =
+            if is_consumed { world(|it| it.history.result_count(partition)) } else { checked };
         while next < count {
             let saved = store.results_from(partition, next).await?;
             let end = saved.last().map_or(next, |results| results.end());

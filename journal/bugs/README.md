@@ -205,6 +205,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A balance with an old file undid later changes](a-balance-undoes-changes.md)
 - [A clock that had been ahead disarmed the guard against leaps](a-corrected-clock-disarms-the-guard.md)
 - [An embedded ledger that started with a fast clock deleted its records](a-fast-clock-at-a-start-deletes-records.md)
+- [One lost file kept a ledger of 0.2.0 from starting](a-lost-file-keeps-an-upgraded-ledger-down.md)
 - [A build that had been refused took over, and its rollback left the ledger down](a-refused-build-takes-over.md)
 - [A reload of the sink's copy deleted the user's own data](a-reload-deletes-the-users-rows.md)
 - [A restart during a stall let rows expire](a-restart-in-a-stall-lets-rows-expire.md)
@@ -357,6 +358,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Timers of two streams fired out of order](timers-of-two-streams-fire-out-of-order.md)
 - [A bucket that lists in no order left holes in the backup](unordered-listing-leaves-holes.md)
 - [Results that Kafka had yet to take filled the memory](unpublished-results-filled-the-memory.md)
+- [`backup verify` called a point missing that a follower had let go](verify-misses-a-point-that-was-let-go.md)
 - [`verify` ran out of memory on long runs](verify-ran-out-of-memory.md)
 - [A web page under a name without a dot could read a ledger without tokens](web-pages-under-names-without-a-dot.md)
 - [A resize was approved though its nodes could not reach each other](wrong-mesh-address-stalls-a-resize.md)

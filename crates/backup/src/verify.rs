@@ -105,15 +105,15 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// Whether the writer of a recent point has not kept this one. A second follower may have listed it
-    /// just before, and kept it in a later point.
+    /// Whether the writer of a recent point has kept a newer one, but not this one. A second follower may
+    /// have listed it just before, and kept it in a later point.
     async fn was_let_go(&self, name: PointName, points: &[PointName]) -> bool {
         for &later in points.iter().rev().take(RIVAL_POINTS).filter(|&&later| later > name) {
             if self
                 .backup
                 .point(later)
                 .await
-                .is_ok_and(|point| !point.kept.is_empty() && !point.kept.contains(&name))
+                .is_ok_and(|point| point.kept.last() > Some(&name) && !point.kept.contains(&name))
             {
                 return true;
             }

@@ -35,18 +35,18 @@ pub(crate) async fn check_widths(
     Ok(())
 }
 
-/// As [`check_widths`], but it passes over lost files. This node may be the one that can put them back.
+/// As [`check_widths`], but it only says `false` if files are lost. This node may be able to put them back.
 pub(super) async fn check_widths_at_a_start(
     version: &Arc<Application>,
     running: &Identity,
     store: &CheckpointStore,
-) -> Result<()> {
+) -> Result<bool> {
     match check_widths(version, running, store).await {
         Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
             tracing::warn!("the widths of stored keys cannot be checked: {error:#}");
-            Ok(())
+            Ok(false)
         }
-        outcome => outcome,
+        outcome => outcome.map(|()| true),
     }
 }
 

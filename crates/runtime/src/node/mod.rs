@@ -388,7 +388,8 @@ impl Node {
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
             patiently(|| store.check_forms(identity, application)).await?;
-            array_keys::check_widths_at_a_start(application, identity, store).await?;
+            let has_right_widths =
+                array_keys::check_widths_at_a_start(application, identity, store).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;
@@ -397,7 +398,7 @@ impl Node {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
-            if !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
+            if has_right_widths && !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
                 let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
                 self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
             }

@@ -35,12 +35,13 @@ Tests of the fixes showed 14 faults in or beside them. The fixes of memory were 
 At 0f77bb58, `simulate-cluster` failed `89 --small-limits` and `10 --pages --small-limits` with "checkpoint N is not the serial run". Requests whose clients had given up were still running,
 and the audit compared a checkpoint whose results it had not read. It now reads on until no checkpoint is new. An independent review, by a model, found it as strict, and both seeds passed.
 
+`the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` failed twice. The second node had started first and reported the loss, while the test asked only the first. It now asks both.
+
 These failed once each at a load of 150 to 237, and are not explained:
 
 | test | what happened |
 | --- | --- |
 | `every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power` | No node started, and Kafka's controller logged overload. |
-| `the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` | The alert did not come in time. |
 | `a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes` | An address was still in use. |
 | `at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_until_keys_expire` | The first key had expired. Filling the table probably outlasted the window. |
 

@@ -82,14 +82,16 @@ impl Rig {
         partitions.all(|it| it.in_sync.contains(&broker) || !it.replicas.contains(&broker))
     }
 
-    /// The kinds of the alerts that the first node has.
+    /// The kinds of all nodes' alerts. Only a replica that reads a source sees what that has lost.
     pub fn alerts(&self) -> Vec<String> {
-        let Ok((_, status)) = self.ledger.nodes[0].request("GET", "/v1/status", "") else {
-            return Vec::new();
-        };
-        let status: Value = serde_json::from_str(&status).unwrap_or_default();
-        let alerts = status["alerts"].as_array().into_iter().flatten();
-        alerts.map(|alert| alert["kind"].as_str().unwrap().to_owned()).collect()
+        let mut kinds = Vec::new();
+        for node in &self.ledger.nodes {
+            let (_, status) = node.request("GET", "/v1/status", "").unwrap_or_default();
+            let status: Value = serde_json::from_str(&status).unwrap_or_default();
+            let alerts = status["alerts"].as_array().into_iter().flatten();
+            kinds.extend(alerts.map(|alert| alert["kind"].as_str().unwrap().to_owned()));
+        }
+        kinds
     }
 
     /// Makes a broker fail in some way.

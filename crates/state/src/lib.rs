@@ -113,7 +113,8 @@ impl StateStore {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
-                set_aside = Some(problem);
+                // The alert leaves out the checksums, which RocksDB salts at random.
+                set_aside = problem.split(": stored").next().map(String::from);
                 open()?
             }
             opened => opened?,

@@ -25,7 +25,6 @@ pub struct Patrol {
     rows: Pass,
     spares: Pass,
     results: Pass,
-    has_stepped: bool,
     has_copied_documents: bool,
     /// Whether it has looked for lost documents since it last began again.
     has_checked_copies: bool,
@@ -80,7 +79,6 @@ impl CheckpointStore {
             rows,
             spares,
             results,
-            has_stepped: false,
             has_copied_documents,
             has_checked_copies,
         }
@@ -117,21 +115,15 @@ impl Patrol {
         self.check_results(step_bytes).await.and(checked).and(copied).and(mended)
     }
 
-    /// The first shard looks after the documents of all. A ledger of many shards has the least requests
-    /// to spare, so it adds missing copies only at its second step.
+    /// The first shard looks after the documents of all.
     async fn check_copies(&mut self) -> Result<()> {
-        if self.slots.start != 0 {
-            return Ok(());
-        }
-        if !self.has_checked_copies {
+        if self.slots.start == 0 && !self.has_checked_copies {
             self.store.put_back_lost_documents().await?;
+            if !self.has_copied_documents {
+                self.store.copy_documents(false).await?;
+                self.has_copied_documents = true;
+            }
             self.has_checked_copies = true;
-        }
-        let is_large = self.slots.end < ledgerline_api::erased::SLOTS / 4;
-        let is_first = !std::mem::replace(&mut self.has_stepped, true);
-        if !(self.has_copied_documents || is_large && is_first) {
-            self.store.copy_documents(false).await?;
-            self.has_copied_documents = true;
         }
         Ok(())
     }

@@ -140,9 +140,16 @@ impl World<'_> {
     fn finish(&mut self) -> Verdict {
         // Firings keep the newest epoch moving, so each is a step. Scripts schedule only so many.
         // Clients' events would count too, so no traffic may be planned during this goal.
+        // The fastest replica may draw ahead in the epochs that are ordered already, so those are
+        // owed from the start.
+        let reports = self.processes.iter().flatten().map(|process| process.replica.report());
+        let ordered = reports.map(|report| report.begun).max().unwrap_or_default();
         self.reach("catching up", |world| match world.catching_up_left() {
             0 => 0,
-            left => left + ((MOST_EVENTS - world.history.next_id() as u64) << 40),
+            _ => {
+                world.catching_up_with(ordered.max(world.history.newest_epoch()))
+                    + ((MOST_EVENTS - world.history.next_id() as u64) << 40)
+            }
         })?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         // Every retry of a producer is owed a verdict, so those only fall once it has no more to send.
@@ -353,7 +360,11 @@ impl World<'_> {
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {
-        let (epoch, checkpoint) = (self.history.newest_epoch(), self.checkpoint_store.newest());
+        self.catching_up_with(self.history.newest_epoch())
+    }
+
+    fn catching_up_with(&self, epoch: Epoch) -> u64 {
+        let checkpoint = self.checkpoint_store.newest();
         let left = self.machines.iter().filter(|machine| machine.downs == 0).map(|machine| {
             let Some(process) = machine.process.and_then(|id| self.processes[id].as_ref()) else {
                 return if self.layout.contains(machine.node) { epoch.0 + 3 } else { 0 };

@@ -216,6 +216,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Raising the retention a second time by restarts was ignored](a-second-raise-deletes-records.md)
 - [With a log server down, one slow clock stopped the time](a-slow-clock-and-a-dead-server.md)
 - [One slow clock of two set timers too early](a-slow-clock-of-two-sets-timers-early.md)
+- [One fast clock of two kept a restarted node from ever being ready](fast-clock-of-two-holds-a-restart.md)
 - [A slow load stopped the sink](a-slow-load-stops-the-sink.md)
 - [One wrong clock deleted every record of the native topics](a-wrong-clock-deletes-all-records.md)
 - [A wrong clock skipped the wait of starting over](a-wrong-clock-skips-the-wait.md)
@@ -275,6 +276,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
+- [An idle ledger asked its store more after each resize](resized-idle-ledger-lists-every-folder.md)
 - [The remains of an interrupted restore made retention delete new records](interrupted-restore-wipes-new-records.md)
 - [A double in a JSON event could be off in its last bit](json-doubles-miss-their-last-bit.md)
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)

@@ -10,8 +10,8 @@ half an hour fired once the third server returned.
 **The fix.** In an application with timers, such a node orders no events until the clocks agree or a third decides, and
 `status` says why. Its own clock cannot decide, since it may be the wrong server's.
 
-**What it costs.** Those two faults now hold events at a start, also if the wrong clock is ahead. A node that was
-running goes on.
+**What it costs.** Those two faults now hold events at a start, though [not always if the wrong clock is ahead](fast-clock-of-two-holds-a-restart.md).
+A node that was running goes on.
 
 **The test.** `two_clocks_that_disagree_at_a_start_set_no_timer_until_a_third_decides`. It was not run without the fix.
 

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::layer::LayerName;
 use super::row_file::RowFile;
-use super::{CheckpointStore, PARTS, Result, Stamp};
+use super::{CheckpointStore, DATA, PARTS, Result, Stamp};
 
 /// So much is read in one request.
 const REQUEST_BYTES: u64 = 2 << 20;
@@ -146,9 +146,14 @@ impl Patrol {
         let Patrol { store, slots, .. } = self;
         let layers = store.objects.catalog(slots).await?.layers;
         let mut paths = BTreeSet::from_iter(layers.iter().map(LayerName::index_path));
-        for folder in BTreeSet::from_iter(layers.iter().map(LayerName::folder)) {
-            paths.extend(store.objects.list(&folder).await?.into_iter().map(|file| file.path));
-        }
+        let folders = BTreeSet::from_iter(layers.iter().map(LayerName::folder));
+        // Each resize leaves more folders, which an idle ledger never merges. One request has them all.
+        let top = folders.first().filter(|_| folders.len() == 1).map_or(DATA, String::as_str);
+        let is_own =
+            |path: &String| path.rsplit_once('/').is_some_and(|(it, _)| folders.contains(it));
+        paths.extend(
+            store.objects.list(top).await?.into_iter().map(|file| file.path).filter(is_own),
+        );
         Ok(paths)
     }
 

@@ -28,6 +28,7 @@ mod state_stores;
 pub mod status;
 pub mod stored_rows;
 pub mod topics;
+mod uptime;
 
 pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;

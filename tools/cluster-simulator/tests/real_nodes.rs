@@ -120,19 +120,9 @@ fn every_promise_holds_for_real_nodes_in_slices_and_spills_and_under_backpressur
 
 #[test]
 fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
-    let texts = ["0..53", "54..60"].map(|seeds| simulate(&[seeds, "--zones"]));
-    let count = |path| texts.iter().filter_map(|text| count_of(text, path)).sum::<u64>();
-    for path in ["zones crashed", "zones cut off", "zones done without"] {
-        assert!(count(path) >= 10, "the seeds show `{path}` too seldom");
-    }
-    assert!(count("idle ledgers measured") >= 3);
-}
-
-/// An expected failure: see the known issues. Once it is fixed, the seed belongs in the test above.
-#[test]
-#[should_panic(expected = "idle nodes made")]
-fn an_idle_ledger_of_five_shards_asks_the_store_little() {
-    simulate(&["53", "--zones"]);
+    let text = simulate(&["0..60", "--zones"]);
+    expect_paths(&text, &["zones crashed", "zones cut off", "zones done without"], 10);
+    expect_paths(&text, &["idle ledgers measured"], 3);
 }
 
 #[test]

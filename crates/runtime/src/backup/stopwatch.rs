@@ -2,10 +2,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-#[cfg(target_os = "linux")]
-const SINCE_BOOT: libc::clockid_t = libc::CLOCK_BOOTTIME;
-#[cfg(not(target_os = "linux"))]
-const SINCE_BOOT: libc::clockid_t = libc::CLOCK_MONOTONIC;
+use crate::uptime::since_boot;
+
 /// Smaller differences come from reading one clock after the other, and must not add up.
 const LEAST_LEAP: Duration = Duration::from_millis(500);
 
@@ -23,16 +21,8 @@ struct Readings {
 }
 
 impl Readings {
-    /// It asks the C library, which rustix would bypass, so that the cluster simulator's clock counts.
-    #[expect(unsafe_code)]
     fn now() -> Readings {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: The call writes only to `time`, which outlives it.
-        assert_eq!(unsafe { libc::clock_gettime(SINCE_BOOT, &mut time) }, 0, "the clock exists");
-        Readings {
-            since_boot: Duration::new(time.tv_sec as u64, time.tv_nsec as u32),
-            wall: UNIX_EPOCH.elapsed().unwrap_or_default(),
-        }
+        Readings { since_boot: since_boot(), wall: UNIX_EPOCH.elapsed().unwrap_or_default() }
     }
 }
 

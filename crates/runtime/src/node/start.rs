@@ -140,7 +140,7 @@ impl Node {
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
             schemas: SchemaFinder::new(registry, check, inputs.clone(), &self.gateway.schemas),
-            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
+            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty, &self.own.dir),
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),

@@ -135,7 +135,11 @@ impl World {
                 }
                 format!("<DeleteResult>{deleted}</DeleteResult>").into_response()
             }
-            _ => read(objects, &request),
+            _ => {
+                let listed = request.query.get("prefix").map_or("", String::as_str);
+                self.witness.say(format_args!("store: read {name}/{key}{listed}"));
+                read(objects, &request)
+            }
         }
     }
 }

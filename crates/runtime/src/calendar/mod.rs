@@ -4,7 +4,10 @@
 //! late is the one mistake to avoid. Of two clocks the earlier counts, and a clock that leaps ahead
 //! of this node's monotonic clock is not followed.
 
+mod boot_time;
+
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -13,6 +16,7 @@ use ledgerline_engine::Input;
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
+use self::boot_time::BootTime;
 use crate::log::Order;
 use crate::status::Status;
 
@@ -136,6 +140,8 @@ impl Calendar {
 pub(crate) struct Timekeeper {
     calendar: Arc<Mutex<Calendar>>,
     duty: Duty,
+    /// Only an application with timers needs it.
+    boot_time: Option<BootTime>,
     /// What the replica was last told, if anything.
     told: Option<Option<CalendarTime>>,
     looked_at: Option<Duration>,
@@ -166,11 +172,12 @@ impl Duty {
 }
 
 impl Timekeeper {
-    pub fn new(calendar: Arc<Mutex<Calendar>>, duty: Duty) -> Timekeeper {
+    pub fn new(calendar: Arc<Mutex<Calendar>>, duty: Duty, folder: &Path) -> Timekeeper {
         let mut judged = calendar.lock();
         (judged.is_awaited, judged.held_back_ms) = (false, 0);
         drop(judged);
-        Timekeeper { calendar, duty, told: None, looked_at: None }
+        let boot_time = (duty >= Duty::Timers).then(|| BootTime::read(folder));
+        Timekeeper { calendar, duty, boot_time, told: None, looked_at: None }
     }
 
     /// The input that the replica needs at this time of its own, if the calendar has moved.
@@ -181,12 +188,20 @@ impl Timekeeper {
         self.looked_at = Some(now);
         let (clocks, mut calendar, now) =
             (self.clocks(order), self.calendar.lock(), Instant::now());
+        let boot_time = self.boot_time.as_mut().filter(|_| clocks.len() > 1);
         let mut time = calendar.judge(clocks, now);
         if time.is_none() && self.duty == Duty::Dates {
             time = calendar.count_on(now);
         }
-        // A timer that is set by a slow clock fires early.
-        time.take_if(|_| calendar.is_guessed && self.duty >= Duty::Timers);
+        if let (Some(boot_time), Some(CalendarTime(time_ms))) = (boot_time, time) {
+            // A timer that is set by a slow clock fires early, so the earlier of two needs a witness.
+            let is_far = |counted_ms: u64| counted_ms.abs_diff(time_ms) > TOLERATED_MS;
+            calendar.is_guessed &= boot_time.count_on_ms().is_none_or(is_far);
+            match calendar.is_guessed {
+                true => time = None,
+                false => boot_time.note(time_ms),
+            }
+        }
         calendar.is_awaited = time.is_none();
         (self.told.replace(time) != Some(time)).then_some(Input::Calendar(time))
     }
@@ -284,7 +299,7 @@ mod tests {
     #[test]
     fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
         for heard in [vec![], vec![NOON + DAY]] {
-            let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Dates);
+            let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Dates, Path::new(""));
             let told = timekeeper.poll(&Heard(heard), Duration::ZERO);
             assert!(matches!(told, Some(Input::Calendar(None))));
         }
@@ -292,7 +307,8 @@ mod tests {
 
     #[test]
     fn two_clocks_that_disagree_at_a_start_set_no_timer_until_a_third_decides() {
-        let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Timers);
+        let folder = tempfile::tempdir().unwrap();
+        let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Timers, folder.path());
         let mut poll = |clocks: &[u64], second| match timekeeper
             .poll(&Heard(clocks.into()), Duration::from_secs(second))
         {
@@ -301,6 +317,24 @@ mod tests {
         };
         assert_eq!(poll(&[NOON - DAY, NOON], 0), None);
         assert_eq!(poll(&[NOON - DAY, NOON, NOON], 1), Some(NOON));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_restarted_node_follows_the_earlier_of_two_clocks_only_if_that_has_kept_the_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |clocks: &[u64]| {
+            let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Timers, folder.path());
+            let told = timekeeper.poll(&Heard(clocks.into()), Duration::ZERO);
+            let Some(Input::Calendar(time)) = told else { panic!("the replica was told nothing") };
+            time.map(|time| time.0)
+        };
+        assert_eq!(start(&[NOON + DAY, NOON]), None);
+        assert_eq!(start(&[NOON + DAY, NOON]), None, "a guess is no witness");
+        assert_eq!(start(&[NOON + DAY, NOON, NOON]), Some(NOON));
+        assert_eq!(start(&[NOON - DAY, NOON]), None);
+        let now = BootTime::read(folder.path()).count_on_ms().unwrap();
+        assert_eq!(start(&[now + DAY, now]), Some(now));
     }
 
     #[test]

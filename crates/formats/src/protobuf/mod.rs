@@ -1,5 +1,6 @@
 //! Protobuf's encoding. In the wire format, the path of a message within its file comes first.
 
+mod indexes;
 mod read;
 mod write;
 

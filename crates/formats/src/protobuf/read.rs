@@ -13,7 +13,7 @@ use crate::wire::{Budget, Input, OUT_OF_RANGE, unzigzag};
 use crate::{Rules, Unreadable, decimal};
 
 const NO_DECIMAL: Unreadable = "a decimal is not text";
-const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
+pub(super) const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
 
 /// One value as it was sent.
 #[derive(Clone, Copy)]
@@ -26,23 +26,28 @@ pub(crate) struct Entry {
     bits: u64,
 }
 
+/// How a record fits a message that it can be read as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fit {
+    Exact,
+    WithUnknownFields,
+}
+
 impl Schema {
-    pub(crate) fn read(
+    #[inline]
+    pub(super) fn read_as(
         &self,
-        body: &[u8],
+        message: &Message,
+        record: &[u8],
         (budget, rules): (Budget, Rules),
         entries: &mut Vec<Entry>,
         out: &mut Vec<u8>,
-    ) -> Result<(), Unreadable> {
-        let (mut input, mut message) = (Input(body), None);
-        for _ in 0..input.size()? {
-            message = Some(self.step(message, input.size()?).ok_or(NO_MESSAGE)?);
-        }
-        let message = message.or_else(|| self.step(None, 0)).ok_or(NO_MESSAGE)?;
+    ) -> Result<Fit, Unreadable> {
         entries.clear();
-        entries.push(Entry { field: 0, is_packed: false, bits: input.0.len() as u64 });
-        let mut reader = Reader { schema: self, record: input.0, entries, budget, rules, out };
-        reader.message(message, 0..1, 0)
+        entries.push(Entry { field: 0, is_packed: false, bits: record.len() as u64 });
+        let mut reader =
+            Reader { schema: self, record, entries, budget, rules, out, fit: Fit::Exact };
+        reader.message(message, 0..1, 0).map(|()| reader.fit)
     }
 }
 
@@ -54,6 +59,7 @@ struct Reader<'a> {
     budget: Budget,
     rules: Rules,
     out: &'a mut Vec<u8>,
+    fit: Fit,
 }
 
 impl<'a> Reader<'a> {
@@ -147,7 +153,10 @@ impl<'a> Reader<'a> {
                 Some(field) if u64::from(field.number) == number => Ok(usual),
                 _ => fields.binary_search_by_key(&number, |field| field.number.into()),
             };
-            let Ok(index) = found else { continue };
+            let Ok(index) = found else {
+                self.fit = Fit::WithUnknownFields;
+                continue;
+            };
             let Field { kind, shape, .. } = fields[index];
             let is_packed = wire_type != kind.wire_type();
             if is_packed && (wire_type, shape) != (DELIMITED, Shape::List) {

@@ -20,6 +20,48 @@ fn a_records_indexes_count_only_the_messages_that_its_text_declares() {
     }
 }
 
+/// Go's serializer calls these two 1 and 2, and Java's 0 and 1.
+fn after_a_map(push: &str, pull: &str) -> Schema {
+    let nested = format!("message Push {{ {push} }} message Pull {{ {pull} }}");
+    file(&format!("message Outer {{ map<string, string> labels = 1; {nested} }}"))
+}
+
+#[test]
+fn an_index_that_only_gos_counting_allows_names_gos_message() {
+    let inner = "int32 payee = 1; map<int32, int32> more = 2; message Part { int32 share = 1; }";
+    let schema = after_a_map("int32 payer = 1;", inner);
+    assert_eq!(read(&schema, &framed(&[4, 0, 4, 8, 7])), Ok(json!({"payee": 7, "more": {}})));
+    assert_eq!(read(&schema, &framed(&[6, 0, 4, 2, 8, 7, 16, 1])), Ok(json!({"share": 7})));
+    assert!(read::<Value>(&schema, &framed(&[4, 0, 6, 8, 7])).unwrap_err().contains("lacks"));
+    assert!(read::<Value>(&by_first_rules(&schema), &framed(&[4, 0, 4, 8, 7])).is_err());
+}
+
+#[test]
+fn a_record_that_cannot_be_javas_message_is_gos_if_it_fits_that_exactly() {
+    let schema = after_a_map("int32 payer = 1;", "string payee = 1;");
+    assert_eq!(read(&schema, &framed(&[4, 0, 2, 8, 7])), Ok(json!({"payer": 7})));
+    assert_eq!(read(&schema, &framed(&[4, 0, 2, 10, 1, b'a'])), Ok(json!({"payee": "a"})));
+    assert!(read::<Value>(&schema, &framed(&[4, 0, 2, 8, 7, 16, 1])).is_err());
+}
+
+#[test]
+fn a_record_with_a_field_that_only_gos_message_has_is_refused() {
+    let schema = after_a_map("int32 payer = 1; int32 fee = 2;", "int32 payee = 1;");
+    let refusal = read::<Value>(&schema, &framed(&[4, 0, 2, 8, 7, 16, 1])).unwrap_err();
+    assert!(refusal.contains("top level"), "{refusal}");
+    assert_eq!(read(&schema, &framed(&[4, 0, 2, 8, 7, 24, 1])), Ok(json!({"payee": 7})));
+}
+
+#[test]
+fn a_record_is_refused_if_its_message_depends_on_where_the_author_put_each_map() {
+    let schema = file(
+        "message Outer { map<int32, int32> one = 1; map<int32, int32> two = 2;
+        message Push { int32 payer = 1; } message Pull { int32 payee = 1; } }",
+    );
+    assert!(read::<Value>(&schema, &framed(&[4, 0, 4, 8, 7])).unwrap_err().contains("top level"));
+    assert_eq!(read(&schema, &framed(&[4, 0, 6, 8, 7])), Ok(json!({"payee": 7})));
+}
+
 #[test]
 fn a_value_of_an_undefined_type_is_never_taken_for_unsent_or_for_fields() {
     let schema = file("message R { optional other.Day value = 1; }");

@@ -8,7 +8,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::Fields;
 use crate::rules::Rules;
@@ -29,7 +29,10 @@ thread_local! {
 /// `serde_json` can miss that by a bit. Its feature that mends this would change the replay of older
 /// batches, so an event with such a number is parsed again, by a fork that has the feature on.
 pub(crate) fn from_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let parsed = serde_json::from_slice(json)?;
+    let parsed = match serde_json::from_slice(json) {
+        Ok(parsed) => parsed,
+        Err(error) => return with_largest_double(json).ok_or(error),
+    };
     let is_missed =
         |text| !is_short(text) && doubles_of(text).is_some_and(|[given, nearest]| given != nearest);
     if Rules::are_first() || !json_numbers(json).any(is_missed) {
@@ -37,6 +40,18 @@ pub(crate) fn from_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<
     }
     // The fork cannot make a `serde_json::value::RawValue`.
     Ok(serde_json_lenient::from_slice(json).unwrap_or(parsed))
+}
+
+/// Parses JSON in which `serde_json` has missed the largest double, and so found a number out of range.
+#[cold]
+fn with_largest_double<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
+    let is_missed = |text: &str| {
+        text.parse::<serde_json::Number>().is_err() && text.parse().is_ok_and(f64::is_finite)
+    };
+    // The fork would also take comments and trailing commas.
+    let is_json = || serde_json::from_slice::<IgnoredAny>(json).is_ok();
+    let is_wanted = !Rules::are_first() && is_json() && json_numbers(json).any(is_missed);
+    is_wanted.then(|| serde_json_lenient::from_slice(json).ok())?
 }
 
 /// Whether every parser finds the nearest double for this number, and that keeps its digits.

@@ -77,6 +77,19 @@ fn every_double_arrives_as_it_was_sent() {
 }
 
 #[test]
+fn every_spelling_of_the_largest_double_arrives() {
+    let most = f64::MAX;
+    for text in [format!("{most}"), format!("{most:.1}"), "1.7976931348623158e308".into()] {
+        let said = result(Rules::Second, &amount("double", &text));
+        assert!(said.contains(&format!("\"{most:e} ")), "{text} gave {said}");
+    }
+    assert!(result(Rules::First, &amount("double", &format!("{most}"))).contains("malformed"));
+    for text in ["1.8e308".into(), format!("{most},"), format!("{most} /* no JSON */")] {
+        assert!(result(Rules::Second, &amount("double", &text)).contains("malformed"), "{text}");
+    }
+}
+
+#[test]
 fn new_events_are_exact_and_older_ones_keep_their_answers() {
     let product = r#"{"verb":"times","left":"20","right":"10"}"#;
     for (event, first, second) in [

@@ -9,48 +9,85 @@ use tokio_postgres::error::{DbError, SqlState};
 
 use super::STATEMENT_BYTES;
 use super::feed::LastChange;
+use super::indexes::DroppedIndex;
 use super::statements::{Statements, array_of};
 
 /// Whether the table `$1` has just `$2` columns, and no trigger. A foreign key to it counts as one.
 const IS_PLAIN: &str = "SELECT NOT relhastriggers AND relnatts = $2::bigint
     FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
 
-/// The statements that drop the index `$2` of the table `$1`, and that make it again. They keep it the
-/// table's replica identity, and keep the foreign keys to it, unless those act on an update.
-const REBUILD: &str = "SELECT
-    concat_ws('; ', keys.dropping,
-        CASE WHEN indisreplident THEN format('ALTER TABLE %s REPLICA IDENTITY FULL', indrelid::regclass) END,
-        CASE WHEN own.oid IS NULL THEN format('DROP INDEX %s', indexrelid::regclass)
-            ELSE format('ALTER TABLE %s DROP CONSTRAINT %I', indrelid::regclass, relname) END),
-    concat_ws('; ',
-        CASE WHEN own.oid IS NULL THEN pg_get_indexdef(indexrelid)
-            ELSE format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-                indrelid::regclass, relname, pg_get_constraintdef(own.oid)) END,
-        CASE WHEN indisreplident
-            THEN format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', indrelid::regclass, relname) END,
-        keys.adding)
-    FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON pg_class.oid = indexrelid
-    LEFT JOIN pg_catalog.pg_constraint AS own ON conindid = indexrelid AND contype IN ('u', 'x'),
-    LATERAL (SELECT
-        string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', key.conrelid::regclass, key.conname), '; '),
-        string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-            key.conrelid::regclass, key.conname, pg_get_constraintdef(key.oid)), '; ')
-        FROM pg_catalog.pg_constraint AS key
-        WHERE key.conindid = indexrelid AND key.contype = 'f' AND key.confupdtype = 'a' AND key.conislocal
-    ) AS keys (dropping, adding)
-    WHERE indrelid = to_regclass($1) AND relname::text = $2";
+/// What one table is to get.
+pub(super) enum Rows {
+    /// Arrays of rows.
+    Changed { deleted: Vec<String>, written: Vec<String> },
+    /// All its rows, which wait in so many arrays in a scratch table.
+    All { scratch: String, arrays: i64 },
+}
 
-/// Writes the last change of each of some rows of one table.
+impl Rows {
+    pub fn of_changes(changes: impl Iterator<Item = LastChange>) -> Rows {
+        let (deleted, written) = changes.partition(|row| row.is_deleted);
+        Rows::Changed { deleted: arrays_of(deleted), written: arrays_of(written) }
+    }
+
+    /// Rows that are gone go first, as others may have taken their unique values.
+    async fn write(
+        &self,
+        transaction: &mut Transaction<'_>,
+        statements: &Statements<'_>,
+    ) -> Result<Option<Collision>> {
+        match self {
+            Rows::Changed { deleted, written } => {
+                execute(transaction, &statements.delete(), deleted).await?;
+                upsert(transaction, statements, written).await
+            }
+            Rows::All { scratch, arrays } => {
+                transaction.batch_execute(&statements.sweep(scratch)).await?;
+                let read = format!("SELECT json_rows FROM {scratch} WHERE number = $1");
+                for number in 1..=*arrays {
+                    let array = transaction.query_one(&read, &[&number]).await?.get(0);
+                    if let Some(collision) = upsert(transaction, statements, &[array]).await? {
+                        return Ok(Some(collision));
+                    }
+                }
+                transaction.batch_execute(&format!("DROP TABLE {scratch}")).await?;
+                Ok(None)
+            }
+        }
+    }
+}
+
+/// The error that names an index in which two rows have met.
+type Collision = DbError;
+
+/// Writes to all these tables.
+///
+/// If an index is in the way, it begins again without that. No index can be dropped while deferred checks
+/// are due, and those may pass only once every table has its rows.
 pub(super) async fn apply(
     transaction: &mut Transaction<'_>,
-    statements: &Statements<'_>,
-    changes: Vec<LastChange>,
+    tables: &[(Statements<'_>, Rows)],
 ) -> Result<()> {
-    let (deleted, written): (Vec<_>, Vec<_>) = changes.into_iter().partition(|row| row.is_deleted);
-    execute(transaction, &statements.delete(), &arrays_of(deleted)).await?;
-    let mut dropped = DroppedIndexes::default();
-    dropped.upsert(transaction, statements, &arrays_of(written)).await?;
-    dropped.restore(transaction).await
+    let (all, mut dropped) = (Vec::from_iter(tables.iter().map(|table| &table.0)), Vec::new());
+    'attempts: loop {
+        let mut attempt = transaction.transaction().await?;
+        for (statements, rows) in tables {
+            if let Some(collision) = rows.write(&mut attempt, statements).await? {
+                attempt.rollback().await?;
+                dropped.push(DroppedIndex::of(transaction, collision, statements, &all).await?);
+                continue 'attempts;
+            }
+        }
+        attempt.commit().await?;
+        break;
+    }
+    for index in &dropped {
+        index.act_for_keys(transaction).await?;
+    }
+    for index in &dropped {
+        index.restore(transaction).await?;
+    }
+    Ok(())
 }
 
 /// Whether nothing of the user's is lost if rows are deleted from a table with so many of our columns.
@@ -62,53 +99,19 @@ pub(super) async fn is_plain(
     Ok(transaction.query_one(IS_PLAIN, &[&table, &(columns as i64)]).await?.get(0))
 }
 
-/// The statements that make again the user's indexes that were in the way.
-#[derive(Default)]
-pub(super) struct DroppedIndexes(Vec<String>);
-
-impl DroppedIndexes {
-    pub async fn upsert(
-        &mut self,
-        transaction: &mut Transaction<'_>,
-        statements: &Statements<'_>,
-        arrays: &[String],
-    ) -> Result<()> {
-        let table = &statements.name;
-        while let Some(collision) = update(transaction, statements, arrays).await? {
-            if is_plain(transaction, table, statements.table.columns().len()).await? {
-                execute(transaction, &statements.delete(), arrays).await?;
-                return Ok(execute(transaction, &statements.insert(), arrays).await?);
-            }
-            // Deleting a row would lose the user's columns, or cascade into the user's tables.
-            let found = transaction.query_opt(REBUILD, &[table, &collision.constraint()]).await?;
-            let rebuild = found.ok_or(collision)?;
-            alter(transaction, rebuild.get(0)).await?;
-            self.0.push(rebuild.get(1));
-        }
-        Ok(())
+async fn upsert(
+    transaction: &mut Transaction<'_>,
+    statements: &Statements<'_>,
+    arrays: &[String],
+) -> Result<Option<Collision>> {
+    let Some(collision) = update(transaction, statements, arrays).await? else { return Ok(None) };
+    // Deleting a row would lose the user's columns, or cascade into the user's tables.
+    if !is_plain(transaction, &statements.name, statements.table.columns().len()).await? {
+        return Ok(Some(collision));
     }
-
-    pub async fn restore(self, transaction: &Transaction<'_>) -> Result<()> {
-        for index in self.0 {
-            tracing::warn!(
-                "rows have traded values, which a DEFERRABLE constraint would allow: {index}"
-            );
-            alter(transaction, &index).await?;
-        }
-        Ok(())
-    }
-}
-
-/// Alters tables. PostgreSQL refuses that while one has deferred checks, which are then made first.
-pub(super) async fn alter(transaction: &Transaction<'_>, statements: &str) -> Result<()> {
-    let attempt = format!("SAVEPOINT altering; {statements}; RELEASE altering");
-    let again = format!("ROLLBACK TO altering; SET CONSTRAINTS ALL IMMEDIATE; {statements}");
-    Ok(match transaction.batch_execute(&attempt).await {
-        Err(error) if error.code() == Some(&SqlState::OBJECT_IN_USE) => {
-            transaction.batch_execute(&again).await
-        }
-        outcome => outcome,
-    }?)
+    execute(transaction, &statements.delete(), arrays).await?;
+    execute(transaction, &statements.insert(), arrays).await?;
+    Ok(None)
 }
 
 /// Changes nothing if two rows collide in an index, and returns that error.
@@ -116,7 +119,7 @@ async fn update(
     transaction: &mut Transaction<'_>,
     statements: &Statements<'_>,
     rows: &[String],
-) -> Result<Option<DbError>> {
+) -> Result<Option<Collision>> {
     if rows.is_empty() {
         return Ok(None);
     }

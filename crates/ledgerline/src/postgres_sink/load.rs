@@ -62,8 +62,7 @@ impl PostgresSink {
                  it. Drop or rename that table, or name another --schema",
                 self.schema
             );
-            let refill =
-                Refill::begin(&transaction, (&self.schema, statements), existing.as_deref());
+            let refill = Refill::begin(&transaction, statements, existing.as_deref());
             let context = || format!("cannot make table {name} in schema {}", self.schema);
             refills.insert(table.id(), refill.await.with_context(context)?);
             let (name, columns, partitions) = (name.into(), table.columns().len(), cursors(fed));
@@ -71,9 +70,7 @@ impl PostgresSink {
             tables.push(Copied { name, columns, interruptions, partitions });
         }
         write_rows(&transaction, &mut refills, (store, &manifest, plan), version).await?;
-        for refill in refills.into_values() {
-            refill.finish(&mut transaction).await?;
-        }
+        Refill::finish_all(&mut transaction, refills.into_values()).await?;
         let (founder, epoch, markers) =
             (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
         let progress = Progress { format: FORMAT, ledger, founder, epoch, markers, tables };

@@ -7,6 +7,7 @@
 mod changes;
 mod failures;
 mod feed;
+mod indexes;
 mod load;
 mod refill;
 mod session;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
-use self::changes::apply;
+use self::changes::{Rows, apply};
 use self::failures::{MustLoad, Passing, may_pass};
 use self::feed::{Cursor, Feed, Marker};
 use self::session::{NEVER_IDLE, keeping_alive};
@@ -255,10 +256,12 @@ impl PostgresSink {
         transaction.batch_execute(NEVER_IDLE).await?;
         let names = Vec::from_iter(tables.iter().map(|table| table.name()));
         ensure!(self.lock_own(&transaction, &names).await?, Passing("a table has been replaced"));
+        let mut writes = Vec::new();
         for (table, changes) in tables.iter().zip(changes) {
-            let changes = Vec::from_iter(changes.into_iter().flatten());
-            apply(&mut transaction, &Statements::new(&self.schema, table)?, changes).await?;
+            let rows = Rows::of_changes(changes.into_iter().flatten());
+            writes.push((Statements::new(&self.schema, table)?, rows));
         }
+        apply(&mut transaction, &writes).await?;
         progress.epoch = marker.epoch;
         self.commit(transaction, progress).await
     }

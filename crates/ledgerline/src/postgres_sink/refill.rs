@@ -3,14 +3,15 @@
 use anyhow::Result;
 use tokio_postgres::Transaction;
 
-use super::changes::{DroppedIndexes, alter, is_plain};
-use super::statements::{Statements, key_name, quoted};
+use super::changes::{Rows, apply, is_plain};
+use super::indexes::alter;
+use super::statements::Statements;
 
 /// A table that is being loaded. One that exists keeps its indexes, views and grants.
 pub(super) struct Refill<'a> {
     statements: Statements<'a>,
     /// If its rows are to be updated in place, the table in which the new ones wait, and in how many
-    /// arrays. Rows that are gone must go first, as others may have taken their unique values.
+    /// arrays.
     scratch: Option<(String, i64)>,
     /// What is left to alter after the last rows.
     closing: Vec<String>,
@@ -20,7 +21,7 @@ impl<'a> Refill<'a> {
     /// `existing` are the table's columns, if there is such a table.
     pub async fn begin(
         transaction: &Transaction<'_>,
-        (schema, statements): (&str, Statements<'a>),
+        statements: Statements<'a>,
         existing: Option<&[String]>,
     ) -> Result<Refill<'a>> {
         let additions = existing.map(|columns| statements.additions(columns));
@@ -32,8 +33,7 @@ impl<'a> Refill<'a> {
             // After TRUNCATE, a reader with an older snapshot would find the table empty.
             format!("DELETE FROM {}", statements.name)
         } else {
-            let name = format!("{}.{}", quoted(schema), key_name(statements.table.name()));
-            let (name, _) = scratch.insert((name, 0));
+            let (name, _) = scratch.insert((statements.scratch_name(), 0));
             format!("CREATE UNLOGGED TABLE {name} (number bigint PRIMARY KEY, json_rows text)")
         });
         transaction.batch_execute(&opening.join("; ")).await?;
@@ -52,19 +52,18 @@ impl<'a> Refill<'a> {
         Ok(transaction.execute(&keep, &[count, &array]).await.map(drop)?)
     }
 
-    pub async fn finish(self, transaction: &mut Transaction<'_>) -> Result<()> {
-        if let Some((scratch, count)) = &self.scratch {
-            transaction.batch_execute(&self.statements.sweep(scratch)).await?;
-            let read = format!("SELECT json_rows FROM {scratch} WHERE number = $1");
-            let mut dropped = DroppedIndexes::default();
-            for number in 1..=*count {
-                let array = transaction.query_one(&read, &[&number]).await?.get(0);
-                dropped.upsert(transaction, &self.statements, &[array]).await?;
-            }
-            dropped.restore(transaction).await?;
-            transaction.batch_execute(&format!("DROP TABLE {scratch}")).await?;
+    pub async fn finish_all(
+        transaction: &mut Transaction<'_>,
+        refills: impl Iterator<Item = Refill<'a>>,
+    ) -> Result<()> {
+        let (mut waiting, mut alterations) = (Vec::new(), Vec::new());
+        for Refill { statements, scratch, closing } in refills {
+            let rows = scratch.map(|(scratch, arrays)| Rows::All { scratch, arrays });
+            waiting.extend(rows.map(|rows| (statements, rows)));
+            alterations.extend(closing);
         }
-        for statement in &self.closing {
+        apply(transaction, &waiting).await?;
+        for statement in &alterations {
             alter(transaction, statement).await?;
         }
         Ok(())

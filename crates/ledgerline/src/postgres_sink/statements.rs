@@ -32,6 +32,7 @@ pub(super) fn key_name(table: &str) -> String {
 }
 
 pub(super) struct Statements<'a> {
+    schema: String,
     pub name: String,
     pub table: &'a TableSchema,
 }
@@ -41,7 +42,18 @@ impl<'a> Statements<'a> {
         for name in table.columns().iter().map(|it| it.name).chain([table.name(), schema]) {
             ensure!(name.len() <= MAX_NAME_BYTES, "`{name}` is too long for a name in PostgreSQL");
         }
-        Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
+        let schema = quoted(schema);
+        Ok(Statements { name: format!("{schema}.{}", quoted(table.name())), schema, table })
+    }
+
+    /// A new name for a table that lasts for part of a transaction.
+    pub fn scratch_name(&self) -> String {
+        format!("{}.{}", self.schema, key_name(self.table.name()))
+    }
+
+    /// Whether one of these columns of the copy is the ledger's.
+    pub fn has_any_of(&self, names: &[String]) -> bool {
+        self.table.columns().iter().any(|column| names.contains(&name_in_copy(column)))
     }
 
     pub fn create(&self) -> String {
@@ -111,7 +123,7 @@ impl<'a> Statements<'a> {
         )
     }
 
-    fn key(&self) -> String {
+    pub fn key(&self) -> String {
         list(self.table.key_columns(), target)
     }
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::histories::FEED;
 use crate::site::{CONFIG, Site, signal};
-use crate::{await_equal_copy, eventually, pay};
+use crate::{ACCOUNTS, await_equal_copy, eventually, pay};
 
 fn await_log(site: &Site, words: &str) {
     let log = || fs::read_to_string(site.path("commands.log")).ok();
@@ -124,6 +124,56 @@ pub fn keep_what_depends_on_an_index(site: &Site) {
     }
     assert!(site.sql("INSERT INTO sums VALUES (-1)").unwrap_err().contains("known"));
     assert_eq!(site.sql("SELECT count(*) FROM pg_index WHERE indisreplident").unwrap(), "1");
+    site.control_postgres("stop");
+}
+
+/// The table `excluded` has the last payment's amount, which is to be some account's balance.
+const FOREIGN_KEYS: &str = "ALTER TABLE bank.accounts ADD UNIQUE (balance);
+    ALTER TABLE bank.excluded ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)
+        DEFERRABLE INITIALLY DEFERRED;
+    CREATE TABLE tags (
+        follows bigint REFERENCES bank.accounts (balance) ON UPDATE CASCADE ON DELETE CASCADE,
+        forgets bigint REFERENCES bank.accounts (balance) ON UPDATE SET NULL ON DELETE SET NULL,
+        forbids bigint REFERENCES bank.accounts (balance) ON UPDATE RESTRICT);
+    INSERT INTO tags VALUES (99, 99, 103), (103, 103, 103)";
+
+pub fn honour_foreign_keys_in_a_trade(site: &Site) {
+    site.start(&format!("{FEED},excluded"));
+    site.start_postgres();
+    // Every account gets a balance of its own.
+    for pair in (0..ACCOUNTS / 2).filter(|pair| *pair != 1) {
+        pay(site, 100 + pair, json!({ "from": 2 * pair, "to": 2 * pair + 1, "amount": pair + 1 }));
+    }
+    pay(site, 0, json!({ "from": 2, "to": 3, "amount": 50 }));
+    let trade = |id, from: u64| {
+        pay(site, id, json!({ "from": from, "to": 1 - from, "amount": 2, "memo": "" }));
+    };
+    let tags_after_a_run = || {
+        let _sink = site.spawn(&site.sink());
+        await_equal_copy(site);
+        site.sql("TABLE tags ORDER BY 1").unwrap()
+    };
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    site.sql(FOREIGN_KEYS).unwrap();
+
+    // The deferred key holds only once both tables have their changes.
+    trade(1, 1);
+    pay(site, 2, json!({ "from": 2, "to": 3, "amount": 25 }));
+    assert_eq!(tags_after_a_run(), "101||103\n103|103|103");
+
+    // The same in a reload, which also deletes a row.
+    let stray = r#"INSERT INTO bank.accounts VALUES (777, 7); INSERT INTO tags VALUES (7), (104);
+        UPDATE tags SET forgets = 7 WHERE follows = 104; DROP TABLE bank."ledgerline.progress""#;
+    site.sql(stray).unwrap();
+    trade(3, 0);
+    assert_eq!(tags_after_a_run(), "99||103\n103|103|103\n104||");
+    assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE contype = 'f'").unwrap(), "4");
+
+    site.sql("UPDATE tags SET forbids = 99").unwrap();
+    trade(4, 1);
+    assert!(site.run(&site.sink()).unwrap_err().contains("tags_forbids_fkey"));
     site.control_postgres("stop");
 }
 

@@ -1,6 +1,7 @@
 """What the libraries send, and what they conclude from replies that a real ledger seldom gives."""
 
 import contextlib
+import datetime
 import decimal
 import enum
 import json
@@ -9,6 +10,7 @@ import socket
 import threading
 import time
 import unittest
+import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from unittest import mock
@@ -260,6 +262,16 @@ class Python(Replies, unittest.TestCase):
         with Client(self.serve(lambda _: (200, b'{"rows":[]}'))) as client:
             client.find("by_name", name.ADA, rank.FIRST, decimal.Decimal("1E+3"))
         self.assertIn("?value=ada,1,1000&", self.copies[0].path)
+
+    def test_events_and_keys_may_hold_decimals_uuids_times_and_enums(self):
+        moment = datetime.datetime(2027, 1, 8, 15, 4, 5, tzinfo=datetime.timezone.utc)
+        values = [decimal.Decimal("1.000000000000000001E+3"), uuid.UUID(int=7), moment, enum.Enum("Rank", "FIRST").FIRST]
+        expected = ["1000.000000000000001", "00000000-0000-0000-0000-000000000007", "2027-01-08T15:04:05+00:00", 1]
+        with Client(self.serve(lambda _: ECHO)) as client:
+            self.assertEqual(client.send("s", {"values": values}).result(PATIENCE_S), {"values": expected})
+            self.assertEqual(client.read(("t", values)), [{"table": "t", "key": expected}])
+            for unclear in (moment.replace(tzinfo=None), object()):
+                self.assertRaises(TypeError, client.send, "s", {"value": unclear})
 
 
 class Java(Replies, unittest.TestCase):

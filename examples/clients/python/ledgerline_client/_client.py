@@ -7,6 +7,7 @@ import time
 import uuid
 from collections import deque
 from concurrent.futures import Future
+from datetime import datetime
 from decimal import Decimal
 from enum import Enum
 from typing import Iterable, Iterator, NamedTuple, Optional, Union
@@ -35,6 +36,19 @@ def _key_text(column: object) -> str:
     if isinstance(column, bytes):
         return "\\x" + column.hex()
     return json.dumps(column) if isinstance(column, bool) else str(column)
+
+
+def _json_value(value: object) -> object:
+    """What stands for a value of a type that JSON lacks."""
+    if isinstance(value, Enum):
+        return value.value
+    if isinstance(value, (Decimal, uuid.UUID)):
+        return _key_text(value)
+    if not isinstance(value, datetime):
+        raise TypeError(f"a value of type {type(value).__name__} has no JSON form")
+    if value.utcoffset() is None:
+        raise TypeError("a datetime needs a time zone")
+    return value.isoformat()
 
 
 class Client:
@@ -66,7 +80,7 @@ class Client:
         The future fails with NotApplied or OutcomeUnknown. Its callbacks run on the thread that sends the
         stream's batches, so they must not block. This call raises NotApplied if the buffer stays full.
         """
-        data = json.dumps(event, separators=(",", ":")) if isinstance(event, dict) else event
+        data = json.dumps(event, separators=(",", ":"), default=_json_value) if isinstance(event, dict) else event
         data = data.encode() if isinstance(data, str) else bytes(memoryview(data))
         if len(data) > MAX_EVENT_BYTES:
             raise ValueError("an event has at most 1 MiB")
@@ -89,7 +103,7 @@ class Client:
 
     def read(self, *rows: tuple) -> list:
         """Reads rows, each named as `(table, key)`, at one point of the serial order. A missing one is None."""
-        body = json.dumps({"rows": [{"table": table, "key": key} for table, key in rows]}).encode()
+        body = json.dumps({"rows": [{"table": table, "key": key} for table, key in rows]}, default=_json_value).encode()
         return json.loads(self._gateways.post("/v1/reads", {}, body, time.monotonic() + self._timeout))["rows"]
 
     def page(self, table: str, *prefix: object, limit: int = 100, descending: bool = False,

@@ -44,6 +44,14 @@ break the counts in the feed's markers. (`http_reader_without_history_skips_reco
 
 For a text with a `map` field before two nested messages, the index 1 is the second message to Confluent's Java
 serializer, and the first to its Go serializer. Release 0.2.0 counted as Go does, and
-[swapped Java's payer and payee](bugs/protobuf-map-shifts-messages.md). Refusing every such index would reject
-both clients' valid events. The ledger counts as the registry's own Java library does, and so as Kafka Connect does. A
-file that declares its nested messages first suits both. (`go_serializers_nested_message_is_another`)
+[swapped Java's payer and payee](bugs/protobuf-map-shifts-messages.md). The index or the fields
+[often tell the two apart](bugs/gos-message-indexes.md). They do not if the record fits both messages exactly.
+
+| option for such a record | why not |
+| --- | --- |
+| Refuse it | That rejects Java's valid events, wherever sibling messages have the same wire types. A registry prints maps first, so reordering the file would not help them. |
+| Take the message that the event's type fits | Messages with swapped fields both fit. And a record of another message, which is rightly `malformed`, would run. |
+| Learn the counting from the schema's other records | Producers in both languages can share one schema, and the first record has no others. |
+
+So the ledger then counts as the registry's own Java library does, and as Kafka Connect does. Messages at the top level
+suit both. (`go_serializers_nested_message_is_another`)

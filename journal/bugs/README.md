@@ -306,8 +306,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Remembered producers took a node past its memory, and kept new ones waiting](producers-overrun-memory.md)
 - [A broken `changes_only` passed on a local index](promise-on-a-local-index.md)
 - [A value of one of Google's common types was taken for unsent](protobuf-built-in-types.md)
+- [Go's message indexes were read as Java's](gos-message-indexes.md)
+- [The largest double was `malformed` in JSON](largest-double-is-malformed.md)
 - [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
 - [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)
+- [The Python client could not send a `Decimal` or a `UUID`](python-client-refuses-decimals.md)
 - [The Python client looked up an enum's name](python-client-looks-up-an-enums-name.md)
 - [Java's consumers with a rack rebalanced at every failure](rack-consumers-rebalance.md)
 - [A rare kind of event was in no sample](rare-event-in-no-sample.md)
@@ -333,6 +336,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The shared log acknowledged a write that it had lost](shared-log-acknowledges-a-lost-write.md)
 - [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
+- [The sink ended when rows traded a value that a foreign key refers to](sink-ends-at-a-foreign-key.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
 - [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)

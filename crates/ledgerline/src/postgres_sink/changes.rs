@@ -9,6 +9,7 @@ use tokio_postgres::error::{DbError, SqlState};
 
 use super::STATEMENT_BYTES;
 use super::feed::LastChange;
+use super::foreign_keys::DeferredKey;
 use super::indexes::DroppedIndex;
 use super::statements::{Statements, array_of};
 
@@ -62,21 +63,29 @@ type Collision = DbError;
 
 /// Writes to all these tables.
 ///
-/// If an index is in the way, it begins again without that. No index can be dropped while deferred checks
-/// are due, and those may pass only once every table has its rows.
+/// If an index or a foreign key is in the way, it begins again without that. No table can be altered while
+/// deferred checks are due, and those may pass only once every table has its rows.
 pub(super) async fn apply(
     transaction: &mut Transaction<'_>,
     tables: &[(Statements<'_>, Rows)],
 ) -> Result<()> {
     let (all, mut dropped) = (Vec::from_iter(tables.iter().map(|table| &table.0)), Vec::new());
+    let mut deferred = Vec::new();
     'attempts: loop {
         let mut attempt = transaction.transaction().await?;
+        attempt.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
         for (statements, rows) in tables {
-            if let Some(collision) = rows.write(&mut attempt, statements).await? {
-                attempt.rollback().await?;
-                dropped.push(DroppedIndex::of(transaction, collision, statements, &all).await?);
-                continue 'attempts;
+            let Some(obstacle) = rows.write(&mut attempt, statements).await.transpose() else {
+                continue;
+            };
+            attempt.rollback().await?;
+            match obstacle {
+                Ok(collision) => {
+                    dropped.push(DroppedIndex::of(transaction, collision, statements, &all).await?)
+                }
+                Err(error) => deferred.push(DeferredKey::of(transaction, error, &all).await?),
             }
+            continue 'attempts;
         }
         attempt.commit().await?;
         break;
@@ -87,6 +96,9 @@ pub(super) async fn apply(
     for index in &dropped {
         index.restore(transaction).await?;
     }
+    for key in &deferred {
+        key.restore(transaction).await?;
+    }
     Ok(())
 }
 
@@ -96,6 +108,8 @@ pub(super) async fn is_plain(
     table: &str,
     columns: usize,
 ) -> Result<bool> {
+    // No column or foreign key may be added after the answer.
+    transaction.batch_execute(&format!("LOCK ONLY {table} IN ROW EXCLUSIVE MODE")).await?;
     Ok(transaction.query_one(IS_PLAIN, &[&table, &(columns as i64)]).await?.get(0))
 }
 

@@ -37,7 +37,9 @@ const REBUILD: &str = "SELECT
 /// The foreign keys to that index that act on an update or a delete, but for duplicates. `own` is the place
 /// of a key's table among the tables `$3`, from 1.
 const ACTING_KEYS: &str = "SELECT DISTINCT ON (conrelid, conkey)
-    conname::text AS name, conrelid::regclass::text AS child, confupdtype::text, confdeltype::text,
+    conname::text AS name, confupdtype::text, confdeltype::text,
+    concat((SELECT 'ONLY ' FROM pg_catalog.pg_class WHERE oid = conrelid AND relkind = 'r'),
+        conrelid::regclass) AS child,
     array_position($3::text[]::regclass[], conrelid::regclass) AS own, pairs.*
     FROM pg_catalog.pg_constraint AS key JOIN pg_catalog.pg_class ON pg_class.oid = conindid,
     LATERAL (SELECT array_agg(child.attname::text) AS columns, array_agg(parent.attname::text) AS targets,
@@ -72,15 +74,16 @@ impl<'a> DroppedIndex<'a> {
         let (names, mut keys) = (Vec::from_iter(all.iter().map(|own| &own.name)), Vec::new());
         for key in transaction.query(ACTING_KEYS, &[name, &index, &names]).await? {
             let own = key.get::<_, Option<i32>>("own").map(|place| all[place as usize - 1]);
+            let sources: Vec<String> = key.get("columns");
             // The ledger says what its own columns hold.
-            if own.is_some_and(|own| own.has_any_of(&key.get::<_, Vec<String>>("columns"))) {
+            if own.is_some_and(|own| own.namesake(&sources, 0).is_some()) {
                 continue;
             }
             let (copy, targets) = (table.scratch_name(), columns(&key, "targets"));
             let targets = targets.iter().enumerate();
             let targets = targets.map(|(place, target)| format!(", {target} AS \"old.{place}\""));
             let wanted = table.key() + &String::from_iter(targets);
-            let keep = format!("CREATE UNLOGGED TABLE {copy} AS SELECT {wanted} FROM {name}");
+            let keep = format!("CREATE UNLOGGED TABLE {copy} AS SELECT {wanted} FROM ONLY {name}");
             transaction.batch_execute(&keep).await?;
             keys.push((key, copy));
         }
@@ -97,11 +100,11 @@ impl<'a> DroppedIndex<'a> {
             let [old, new] = ["old", "new"].map(|age| Vec::from_iter(numbered(age)).join(", "));
             let (child, targets): (&str, _) = (key.get("child"), targets.join(", "));
             let deleted = format!(
-                "(SELECT {old} FROM {copy} LEFT JOIN {name} AS kept USING ({primary}) \
+                "(SELECT {old} FROM {copy} LEFT JOIN ONLY {name} AS kept USING ({primary}) \
                  WHERE kept.ctid IS NULL) AS parent"
             );
             let updated = format!(
-                "(SELECT {old}, {targets} FROM {copy} JOIN {name} USING ({primary}) \
+                "(SELECT {old}, {targets} FROM {copy} JOIN ONLY {name} USING ({primary}) \
                  WHERE ({old}) IS DISTINCT FROM ({targets})) AS parent ({old}, {new})"
             );
             for (is_delete, parents) in [(true, deleted), (false, updated)] {
@@ -123,7 +126,7 @@ impl<'a> DroppedIndex<'a> {
                 };
                 ensure!(
                     transaction.execute(&statement, &[]).await? == 0 || action != "r",
-                    "the foreign key {} of {child} restricts a change that the ledger has made to \
+                    "the foreign key {} restricts a change that the ledger has made to \
                      {name}; drop that key, or the rows that refer to the changed ones",
                     key.get::<_, &str>("name")
                 );

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStore, Manifest, Plan};
@@ -22,11 +22,13 @@ use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
 use crate::{Application, snapshot};
 
 impl PostgresSink {
-    /// Replaces the rows with those of a new checkpoint of `ledger`, in one transaction.
+    /// Replaces the rows with those of a new checkpoint of `ledger`, in one transaction. `widths` says how
+    /// many columns the sink has given each table.
     pub(super) async fn load(
         &self,
         client: &mut Client,
         (store, ledger): (&CheckpointStore, u64),
+        widths: &BTreeMap<String, usize>,
     ) -> Result<Progress> {
         let checkpoint = async {
             // Read first: if a history begins meanwhile, the next page of the feed must not match.
@@ -62,6 +64,15 @@ impl PostgresSink {
                  it. Drop or rename that table, or name another --schema",
                 self.schema
             );
+            if let (Some(existing), Some(&own)) = (&existing, widths.get(name))
+                && let Some(column) = statements.namesake(existing, own)
+            {
+                bail!(
+                    "the ledger has added the column {column}, and {} already has one of that name. \
+                     Rename or drop that column",
+                    statements.name
+                );
+            }
             let refill = Refill::begin(&transaction, statements, existing.as_deref());
             let context = || format!("cannot make table {name} in schema {}", self.schema);
             refills.insert(table.id(), refill.await.with_context(context)?);

@@ -7,12 +7,14 @@
 mod changes;
 mod failures;
 mod feed;
+mod foreign_keys;
 mod indexes;
 mod load;
 mod refill;
 mod session;
 mod statements;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -61,6 +63,12 @@ struct Progress {
     tables: Vec<Copied>,
 }
 
+impl Progress {
+    fn widths(&self) -> BTreeMap<String, usize> {
+        self.tables.iter().map(|table| (table.name.clone(), table.columns)).collect()
+    }
+}
+
 const FORMAT: u32 = 2;
 /// In this format the sink knew its tables only by their names.
 const UNMARKED_FORMAT: u32 = 1;
@@ -94,6 +102,7 @@ impl PostgresSink {
         let mut client = connected.context("cannot connect to PostgreSQL")?;
         *has_connected = true;
         let (ledger, mut stored) = ((&store, identity.ledger), self.take_over(&mut client).await?);
+        let widths = stored.as_ref().map(Progress::widths).unwrap_or_default();
         if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
             let copied = other.markers.history.map_or(0, |name| name.history);
             let is_heir = identity.configuration.ancestry.is_some_and(|ancestry| {
@@ -109,13 +118,13 @@ impl PostgresSink {
         }
         let mut progress = match stored {
             Some(progress) if self.has_tables_of(&client, &progress).await? => progress,
-            _ => self.load(&mut client, ledger).await?,
+            _ => self.load(&mut client, ledger, &widths).await?,
         };
         loop {
             tracing::info!("following the change feed after epoch {}", progress.epoch);
-            let Err(error) = self.follow_feed(&mut client, &feed, progress).await;
+            let Err(error) = self.follow_feed(&mut client, &feed, &mut progress).await;
             tracing::warn!("loading the tables anew: {}", error.downcast::<MustLoad>()?);
-            progress = self.load(&mut client, ledger).await?;
+            progress = self.load(&mut client, ledger, &progress.widths()).await?;
         }
     }
 
@@ -123,15 +132,15 @@ impl PostgresSink {
         &self,
         client: &mut Client,
         feed: &Feed,
-        mut progress: Progress,
+        progress: &mut Progress,
     ) -> Result<Infallible> {
         loop {
             let marker = feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES);
             let marker = keeping_alive(client, marker).await?;
-            let tables = (self.tables_at(&marker, &progress)?).ok_or_else(|| {
+            let tables = (self.tables_at(&marker, progress)?).ok_or_else(|| {
                 MustLoad("the feed was interrupted, or has other tables or columns".into())
             })?;
-            self.advance(client, feed, (&marker, &tables), &mut progress).await?;
+            self.advance(client, feed, (&marker, &tables), progress).await?;
         }
     }
 

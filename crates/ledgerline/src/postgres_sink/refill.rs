@@ -31,7 +31,7 @@ impl<'a> Refill<'a> {
             statements.create()
         } else if is_plain(transaction, &statements.name, columns).await? {
             // After TRUNCATE, a reader with an older snapshot would find the table empty.
-            format!("DELETE FROM {}", statements.name)
+            format!("DELETE FROM ONLY {}", statements.name)
         } else {
             let (name, _) = scratch.insert((statements.scratch_name(), 0));
             format!("CREATE UNLOGGED TABLE {name} (number bigint PRIMARY KEY, json_rows text)")

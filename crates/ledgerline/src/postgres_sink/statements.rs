@@ -51,9 +51,9 @@ impl<'a> Statements<'a> {
         format!("{}.{}", self.schema, key_name(self.table.name()))
     }
 
-    /// Whether one of these columns of the copy is the ledger's.
-    pub fn has_any_of(&self, names: &[String]) -> bool {
-        self.table.columns().iter().any(|column| names.contains(&name_in_copy(column)))
+    /// One of the `existing` columns that is not among the sink's first `own`, but has a later one's name.
+    pub fn namesake(&self, existing: &[String], own: usize) -> Option<String> {
+        self.table.columns().iter().skip(own).map(name_in_copy).find(|name| existing.contains(name))
     }
 
     pub fn create(&self) -> String {
@@ -90,7 +90,7 @@ impl<'a> Statements<'a> {
     pub fn sweep(&self, scratch: &str) -> String {
         let (name, key) = (&self.name, self.key());
         format!(
-            "DELETE FROM {name} WHERE ({key}) IN (SELECT {key} FROM {name} \
+            "DELETE FROM ONLY {name} WHERE ({key}) IN (SELECT {key} FROM ONLY {name} \
              EXCEPT SELECT kept.* FROM {scratch} AS scratch, LATERAL ({}) AS kept)",
             select_from("scratch.json_rows", self.table.key_columns())
         )
@@ -116,7 +116,7 @@ impl<'a> Statements<'a> {
 
     pub fn delete(&self) -> String {
         format!(
-            "DELETE FROM {} WHERE ({}) IN ({})",
+            "DELETE FROM ONLY {} WHERE ({}) IN ({})",
             self.name,
             self.key(),
             select(self.table.key_columns())

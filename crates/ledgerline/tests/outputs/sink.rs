@@ -156,7 +156,7 @@ pub fn honour_foreign_keys_in_a_trade(site: &Site) {
     let sink = site.spawn(&site.sink());
     await_equal_copy(site);
     drop(sink);
-    site.sql(FOREIGN_KEYS).unwrap();
+    eventually("the keys are added", || site.sql(FOREIGN_KEYS).ok());
 
     // The deferred key holds only once both tables have their changes.
     trade(1, 1);
@@ -171,9 +171,45 @@ pub fn honour_foreign_keys_in_a_trade(site: &Site) {
     assert_eq!(tags_after_a_run(), "99||103\n103|103|103\n104||");
     assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE contype = 'f'").unwrap(), "4");
 
+    // Keys that are checked at once also hold only after both tables' changes.
+    let add = "ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)";
+    site.sql(&format!("ALTER TABLE bank.excluded {add}, {add} DEFERRABLE")).unwrap();
+    pay(site, 5, json!({ "from": ACCOUNTS - 1, "to": 2, "amount": 50 }));
+    tags_after_a_run();
+    assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE condeferrable").unwrap(), "2");
+
     site.sql("UPDATE tags SET forbids = 99").unwrap();
     trade(4, 1);
     assert!(site.run(&site.sink()).unwrap_err().contains("tags_forbids_fkey"));
+    site.control_postgres("stop");
+}
+
+pub fn spare_heirs_and_namesakes(site: &Site) {
+    site.start(FEED);
+    site.start_postgres();
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    let progress = r#"bank."ledgerline.progress""#;
+    site.sql("CREATE TABLE archive () INHERITS (bank.accounts)").unwrap();
+    // A table that has a column of the user's is reloaded in another way.
+    for change in ["INSERT INTO archive VALUES (777, 7)", "ALTER TABLE bank.accounts ADD note text"]
+    {
+        site.sql(&format!("DROP TABLE {progress}")).unwrap();
+        site.sql(change).unwrap();
+        let _sink = site.spawn(&site.sink());
+        eventually("it is loaded", || crate::copied_epoch(site));
+        assert_eq!(site.sql("SELECT id FROM archive").unwrap(), "777");
+    }
+
+    // As if the user had added `balance`, and a later version of the application then did.
+    let narrow = r#"SET state = replace(state, '"columns":2', '"columns":1')"#;
+    site.sql(&format!("LOCK {progress}; UPDATE {progress} {narrow}")).unwrap();
+    site.sql("UPDATE bank.accounts SET balance = 5").unwrap();
+    pay(site, 0, json!({}));
+    let _sink = site.spawn(&site.sink());
+    await_log(site, "Rename or drop that column");
+    assert_eq!(site.sql("SELECT DISTINCT balance FROM bank.accounts").unwrap(), "5");
     site.control_postgres("stop");
 }
 

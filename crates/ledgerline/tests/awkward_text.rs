@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 const ACCOUNTS: Table<(String, String), Account> = Table::new("accounts", &["owner", "name"]);
+const NAMES: Table<String, Account> = Table::new("names", &["name"]);
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -27,11 +28,12 @@ impl Event for Open {
     type Output = Option<Box<RawValue>>;
 
     fn declare(&self, keys: &mut Keys) {
-        keys.write(ACCOUNTS, &self.key);
+        keys.write(ACCOUNTS, &self.key).write(NAMES, &self.key.1);
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Self::Output, Rejection> {
         transaction.put(ACCOUNTS, &self.key, &Account { balance: self.balance });
+        transaction.put(NAMES, &self.key.1, &Account { balance: self.balance });
         Ok(self.memo.clone())
     }
 }
@@ -52,7 +54,8 @@ impl Client {
 
 fn with_ledger(test: impl AsyncFnOnce(Client)) {
     let folder = tempfile::tempdir().unwrap();
-    let application = Application::builder("bank", 1).table(ACCOUNTS).stream::<Open>("opens", 1);
+    let application =
+        Application::builder("bank", 1).table(ACCOUNTS).table(NAMES).stream::<Open>("opens", 1);
     let options = Options {
         dir: folder.path().into(),
         listen: Some("127.0.0.1:0".into()),
@@ -96,6 +99,17 @@ fn an_escaped_comma_in_a_url_belongs_to_its_column() {
             let row: Value = serde_json::from_str(&body).unwrap();
             assert_eq!(row["balance"].as_u64().ok_or(status), expected, "{key}");
         }
+    });
+}
+
+#[test]
+fn a_url_reaches_the_row_whose_key_is_empty() {
+    with_ledger(async |client| {
+        assert_eq!(client.get("/v1/tables/names/rows/").await.0, 404);
+        let event = json!({"key": ["Acme", ""], "balance": 7});
+        client.post("/v1/streams/opens/events", event.to_string()).await;
+        let (status, row) = client.get("/v1/tables/names/rows/").await;
+        assert_eq!((status, row.trim()), (200, r#"{"name":"","balance":7}"#));
     });
 }
 

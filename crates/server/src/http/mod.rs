@@ -180,6 +180,7 @@ fn router(
         .routes(routes!(events::send_frames))
         .routes(routes!(outcomes::read_outcome))
         .routes(routes!(rows::read_row))
+        .route(rows::EMPTY_KEY, get(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(pages::read_page))
         .routes(routes!(indexes::find_rows))

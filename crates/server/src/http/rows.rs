@@ -50,6 +50,16 @@ struct RowsFound {
     rows: Vec<Value>,
 }
 
+/// The route of [`read_row`] if the key is empty, which no parameter matches.
+pub(super) const EMPTY_KEY: &str = "/v1/tables/{table}/rows/";
+
+#[derive(Deserialize)]
+pub(super) struct RowPath {
+    table: String,
+    #[serde(default)]
+    key: String,
+}
+
 /// Read one row
 #[utoipa::path(
     get,
@@ -66,10 +76,10 @@ struct RowsFound {
 )]
 pub(super) async fn read_row(
     State(api): Shared,
-    path: Result<Path<(String, String)>, PathRejection>,
+    path: Result<Path<RowPath>, PathRejection>,
     uri: Uri,
 ) -> Result<Response, Error> {
-    let Path((table, key)) = path?;
+    let Path(RowPath { table, key }) = path?;
     let mut room = api.reads.enter()?;
     let application = &api.gateway.application().await?;
     let absent = format!("{table} has no row `{key}`");

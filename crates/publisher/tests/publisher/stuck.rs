@@ -64,23 +64,35 @@ fn a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_fa
     assert_eq!(story.ends(3, 3), "write 0: 3..5");
 }
 
+/// What is asked for in the end, if the broker knows this of the ledger's producer.
+fn stuck_below_foreign_batch(producer: Option<Sequence>) -> String {
+    let mut story = Story::at(2, Settings::default());
+    story.wait();
+    story.ends(2, 4);
+    story.now += Settings::default().fresh_for;
+    let (until, mut asked) = (story.now + Duration::from_secs(5), story.publish(1, 2..5, true));
+    while asked == "read 0" && story.now < until {
+        asked = story.finds(2..4, Found::Batches(Vec::new()), producer);
+        if asked.is_empty() {
+            asked = story.wait().0;
+        }
+    }
+    asked
+}
+
 /// The broker's sequence proves that nothing above the high watermark is the ledger's.
 #[test]
 fn results_are_written_behind_another_writers_stuck_batch_while_the_broker_remembers_the_ledger() {
     for (producer, expected) in [(Some(mark(2).next), "write 0: 2..5"), (None, "read 0")] {
-        let mut story = Story::at(2, Settings::default());
-        story.wait();
-        story.ends(2, 4);
-        story.now += Settings::default().fresh_for;
-        let (until, mut asked) = (story.now + Duration::from_secs(5), story.publish(1, 2..5, true));
-        while asked == "read 0" && story.now < until {
-            asked = story.finds(2..4, Found::Batches(Vec::new()), producer);
-            if asked.is_empty() {
-                asked = story.wait().0;
-            }
-        }
-        assert_eq!(asked, expected);
+        assert_eq!(stuck_below_foreign_batch(producer), expected);
     }
+}
+
+/// An expected failure: see the known issues. A fix needs another proof that the batch is not the ledger's.
+#[test]
+#[should_panic(expected = "the results wait")]
+fn results_are_written_behind_a_stuck_batch_after_the_broker_has_forgotten_the_ledger() {
+    assert_eq!(stuck_below_foreign_batch(None), "write 0: 2..5", "the results wait");
 }
 
 #[test]

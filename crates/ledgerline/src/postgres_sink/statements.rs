@@ -32,6 +32,7 @@ pub(super) fn key_name(table: &str) -> String {
 }
 
 pub(super) struct Statements<'a> {
+    schema: String,
     pub name: String,
     pub table: &'a TableSchema,
 }
@@ -41,7 +42,18 @@ impl<'a> Statements<'a> {
         for name in table.columns().iter().map(|it| it.name).chain([table.name(), schema]) {
             ensure!(name.len() <= MAX_NAME_BYTES, "`{name}` is too long for a name in PostgreSQL");
         }
-        Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
+        let schema = quoted(schema);
+        Ok(Statements { name: format!("{schema}.{}", quoted(table.name())), schema, table })
+    }
+
+    /// A new name for a table that lasts for part of a transaction.
+    pub fn scratch_name(&self) -> String {
+        format!("{}.{}", self.schema, key_name(self.table.name()))
+    }
+
+    /// One of the `existing` columns that is not among the sink's first `own`, but has a later one's name.
+    pub fn namesake(&self, existing: &[String], own: usize) -> Option<String> {
+        self.table.columns().iter().skip(own).map(name_in_copy).find(|name| existing.contains(name))
     }
 
     pub fn create(&self) -> String {
@@ -78,7 +90,7 @@ impl<'a> Statements<'a> {
     pub fn sweep(&self, scratch: &str) -> String {
         let (name, key) = (&self.name, self.key());
         format!(
-            "DELETE FROM {name} WHERE ({key}) IN (SELECT {key} FROM {name} \
+            "DELETE FROM ONLY {name} WHERE ({key}) IN (SELECT {key} FROM ONLY {name} \
              EXCEPT SELECT kept.* FROM {scratch} AS scratch, LATERAL ({}) AS kept)",
             select_from("scratch.json_rows", self.table.key_columns())
         )
@@ -104,14 +116,14 @@ impl<'a> Statements<'a> {
 
     pub fn delete(&self) -> String {
         format!(
-            "DELETE FROM {} WHERE ({}) IN ({})",
+            "DELETE FROM ONLY {} WHERE ({}) IN ({})",
             self.name,
             self.key(),
             select(self.table.key_columns())
         )
     }
 
-    fn key(&self) -> String {
+    pub fn key(&self) -> String {
         list(self.table.key_columns(), target)
     }
 }

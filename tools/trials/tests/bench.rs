@@ -178,6 +178,14 @@ async fn franz_go_sends_each_event_once_while_brokers_fail() {
     send_each_event_once_while_brokers_fail(KafkaClient::Program(vec![program])).await;
 }
 
+#[test]
+#[ignore = "it needs Go; scripts/check.sh runs it where that is installed"]
+fn franz_go_with_the_failover_settings_waits_for_a_slow_ledger() {
+    let mut tests = std::process::Command::new("go");
+    tests.args(["test", "-vet=off"]).current_dir(format!("{CLIENTS}/go"));
+    assert!(tests.status().unwrap().success());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_floor_answers_every_event() {
     let (_kafka, bench) = kafka_and_bench(1).await;

@@ -40,6 +40,28 @@ After a failover, `offset=20` from a reader of the old history is the same reque
 Refusing both would break all readers that follow the documents of 0.2.0. Letting offsets leap at a failover would
 break the counts in the feed's markers. (`http_reader_without_history_skips_records`)
 
+## A reader that joins a group
+
+The documents of 0.2.0 let a consumer with the `read` token join a group of any name. A second instance of that consumer,
+and a stranger with the same token, send the same login and the same JoinGroup. (`read_token_joins_an_unlisted_group`)
+
+| option, reasoned only | why not |
+| --- | --- |
+| Bind a group to its first token | The stranger may hold that very token. And in a documented renewal, members with the old and the new one share a group. |
+| Close a group to `read` once a `write` token has used it | It strikes an application that moves to the weaker token, and protects no group of readers. |
+| Bind it to a client id, user name or address | The client chooses the first two, and the last changes with each deploy. |
+| Let `read` join only listed groups | It stops every documented consumer. |
+
+Only the operator knows whose group it is, and says so by listing it for a limited token.
+
+## A new epoch that begins with a known record
+
+A producer's record is logged. In one history it hears the answer, begins an epoch for another reason, and sends an equal
+record with the same timestamp. In the other the answer is lost, and it sends the first record again. The node has written the
+answer in both, and no request says which answers have arrived. Running the batch would
+[repeat events](bugs/renumbered-events-run-twice.md), and acknowledging it unrun would lose one. An error that leaves the
+outcome open is true in both. (the test `a_new_event_just_like_the_last_can_begin_an_epoch`)
+
 ## Protobuf's message indexes
 
 For a text with a `map` field before two nested messages, the index 1 is the second message to Confluent's Java

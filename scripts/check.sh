@@ -21,7 +21,7 @@ fi
 # The test binaries that start no Java and end within seconds. One that is not listed counts as slow.
 quick=(messages renewal consumer_groups sequences topic_store requests checkpointing state_store tables mesh forgery publisher batches transactions versions
   indexes emits output_partitions decoded lone_replica timers confluent
-  config backpressure hand_over admission embedded_order_log hosts contract parser tutorial new reference model load verify)
+  config backpressure hand_over admission embedded_order_log hosts tokens strangers contract parser tutorial new reference model load verify)
 # These take longest, and so start first.
 longest=(cluster native lost_disks real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
   kafka_log divergence log results)

@@ -243,6 +243,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A backup was called current while it lacked answered events](backup-claims-more-than-it-has.md)
 - [A binary batch ran as fragments if one of them looked like JSON](binary-batch-with-braces.md)
 - [A burst wedged a default producer](burst-wedges-a-producer.md)
+- [Kafka clients that reconnected together kept each other out](a-crowd-of-logins-never-ends.md)
+- [With our failover settings, franz-go could not start or commit at a slow ledger](franz-go-cannot-wait-for-a-slow-ledger.md)
 - [An event with a byte-order mark was rejected without a hint](byte-order-mark-in-an-event.md)
 - [A cancelled resize let an unchecked version through](cancel-skips-a-versions-checks.md)
 - [A build with another default changed stored rows](changed-default-changes-rows.md)
@@ -250,6 +252,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Peers' connections outlasted their certificate's authority](connections-outlasted-their-authority.md)
 - [Many consumers took a node past its memory, and a few could stall the rest](consumers-overrun-memory.md)
 - [A cut token file became the token, and an emptied one revoked nothing](cut-and-emptied-token-files.md)
+- [A token file that was cut before a start became the token](token-file-cut-before-a-start.md)
 - [A damaged spill file of outcomes could pass for a divergence](damaged-outcomes-pass-for-a-divergence.md)
 - [A consumer that died with its coordinator stayed a member](dead-consumer-stays-a-member.md)
 - [A product that fitted was rejected as an overflow](decimal-product-overflows.md)
@@ -297,6 +300,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Moving or starting over left records behind](moves-leave-records-behind.md)
 - [A new backup got a gap](new-backup-gets-a-gap.md)
 - [A newcomer with another assignor evicted a group after a failover](newcomer-evicts-a-group.md)
+- [A full consumer group turned its own members away](full-group-turns-its-members-away.md)
+- [A group whose offsets could not be read was described as dead](unreadable-group-is-called-dead.md)
 - [Old log disks set the backup back](old-log-disks-set-the-backup-back.md)
 - [A lost segment of release 0.2, or of a restore, still hid intact records](old-segment-hides-intact-records.md)
 - [One damaged file in a backup blocked a takeover](one-damaged-file-blocks-a-takeover.md)

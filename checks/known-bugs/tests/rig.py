@@ -93,10 +93,6 @@ def is_saved():
     return call(PORT, "/v1/checkpoints", "", timeout=15)[0] == 200
 
 
-def bearer(token):
-    return {"Authorization": f"Bearer {token}"}
-
-
 def fetch_json(port, path, body=None, headers=None):
     "Repeats a request until it gets 200."
     answers = []

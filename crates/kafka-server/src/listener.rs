@@ -107,7 +107,7 @@ pub async fn serve(
         closing: closing.clone(),
     });
     let accept = async {
-        let (mut strangers, mut pauses) = (Strangers::new(seats), 0);
+        let (mut strangers, mut pauses) = (Strangers::for_crowds(seats), 0);
         loop {
             let accepted = timeout(HEARTBEAT, listener.accept()).await;
             let count = port.pauses.count();

@@ -3,6 +3,9 @@
 //! A port never stops accepting, since a peer would wait in the backlog behind the strangers. When
 //! every seat is taken, the address that holds the most gives up its oldest. So a flood from other
 //! machines costs a peer nothing, and one from the peer's own address costs it some attempts.
+//!
+//! Clients that all reconnect at once are a flood too, and would unseat each other for ever. So a port
+//! for clients [spares](Strangers::for_crowds) its oldest handshakes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -17,6 +20,8 @@ const TENURE_PER_SEAT: Duration = Duration::from_micros(200);
 /// The handshakes that are under way at one port.
 pub struct Strangers {
     bound: usize,
+    /// How many of the oldest never give way.
+    spared: usize,
     /// Oldest first.
     seats: VecDeque<Seat>,
 }
@@ -30,7 +35,13 @@ struct Seat {
 impl Strangers {
     /// Room for this many at once.
     pub fn new(bound: usize) -> Strangers {
-        Strangers { bound, seats: VecDeque::new() }
+        Strangers { bound, spared: 0, seats: VecDeque::new() }
+    }
+
+    /// The same where more than that may rightly come at once. The oldest quarter never give way, so
+    /// each handshake must have a timeout of its own.
+    pub fn for_crowds(bound: usize) -> Strangers {
+        Strangers { spared: bound / 4, ..Strangers::new(bound) }
     }
 
     /// Has `start` spawn a new connection's handshake, unless there is no seat for it.
@@ -49,10 +60,12 @@ impl Strangers {
 
     fn make_room(&mut self, now: Instant, newcomer: IpAddr) -> bool {
         let mut held = BTreeMap::from([(newcomer, 0)]);
-        self.seats.iter().for_each(|seat| *held.entry(seat.from).or_default() += 1);
+        let mut unspared = self.seats.range(self.spared..);
+        unspared.clone().for_each(|seat| *held.entry(seat.from).or_default() += 1);
         let most = held.values().copied().max().unwrap_or(0);
         let has_least_claim = |seat: &Seat| held[&seat.from] == most;
-        let Some(oldest) = self.seats.iter().position(has_least_claim) else { return false };
+        let Some(oldest) = unspared.position(has_least_claim) else { return false };
+        let oldest = self.spared + oldest;
         let has_had_time = now - self.seats[oldest].since >= TENURE_PER_SEAT * self.bound as u32;
         let gives_way = has_had_time || held[&newcomer] + 1 < most;
         if gives_way && let Some(seat) = self.seats.remove(oldest) {

@@ -1,6 +1,7 @@
 //! A node together with its HTTP API, and its port for Kafka clients if it has one.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use ledgerline_api::Application;
 use ledgerline_config::Config;
 use ledgerline_runtime::listener::Listener;
 use ledgerline_runtime::{MemoryGauge, Node};
+use ledgerline_support::folders::create_durably;
 use rustix::net::sockopt::set_ipv6_v6only;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{Instant, sleep};
@@ -43,6 +45,7 @@ impl Server {
         listener: TcpListener,
     ) -> Result<Server> {
         let node = Node::new(application, config, name)?;
+        remember_tokens(node.config(), &node.config().member(name)?.1.dir)?;
         let (http, http_closing) = (TaskTracker::new(), CancellationToken::new());
         let serve =
             http::serve(listener, node.gateway(), (node.config(), name), http_closing.clone())?;
@@ -72,6 +75,13 @@ impl Server {
         };
         self.node.run(shutdown, drain).await
     }
+}
+
+/// Fails if a token file seems cut short since the process that owns `folder` last ran.
+pub(crate) fn remember_tokens(config: &Config, folder: &Path) -> Result<()> {
+    let Some(tokens) = &config.security.tokens else { return Ok(()) };
+    let _reported_by_its_next_user = create_durably(folder);
+    tokens.remember_in(folder)
 }
 
 const PORT_PATIENCE: Duration = Duration::from_secs(5);

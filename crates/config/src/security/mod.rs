@@ -5,6 +5,7 @@
 
 mod grants;
 mod token_files;
+mod token_lengths;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -221,6 +222,26 @@ impl SecurityConfig {
 impl Tokens {
     /// Reads them all.
     pub fn renewed(&self) -> Result<Keyring> {
+        let read =
+            |(grant, source): (Grant, _)| Ok((TokenFile::renewed(grant.role, source)?, grant));
+        let all: Arc<[_]> = self.grants().map(read).collect::<Result<_>>()?;
+        ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
+        ensure!(
+            all.iter().any(|(file, _)| !file.current().tokens().is_empty()),
+            "every file of [security.tokens] is empty; `openssl rand -hex 24` makes a token"
+        );
+        Ok(Keyring(all))
+    }
+
+    /// Fails if a file seems cut short since the process that owns `folder` last read it. From now on,
+    /// that folder has the tokens' lengths.
+    pub fn remember_in(&self, folder: &Path) -> Result<()> {
+        self.grants().try_for_each(|(grant, source)| {
+            TokenFile::renewed(grant.role, source)?.current().remember_in(folder, source)
+        })
+    }
+
+    fn grants(&self) -> impl Iterator<Item = (Grant, &SecretSource)> {
         let unlimited = self.sources().map(|(role, source)| (self.grant(role, None), source));
         let limited = self.limited.iter().flat_map(|limits| {
             let sources = [(Role::Read, &limits.read), (Role::Write, &limits.write)].into_iter();
@@ -228,15 +249,7 @@ impl Tokens {
                 Some((self.grant(role, Some(limits)), source.as_ref()?))
             })
         });
-        let read =
-            |(grant, source): (Grant, _)| Ok((TokenFile::renewed(grant.role, source)?, grant));
-        let all: Arc<[_]> = unlimited.chain(limited).map(read).collect::<Result<_>>()?;
-        ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
-        ensure!(
-            all.iter().any(|(file, _)| !file.current().tokens().is_empty()),
-            "every file of [security.tokens] is empty; `openssl rand -hex 24` makes a token"
-        );
-        Ok(Keyring(all))
+        unlimited.chain(limited)
     }
 
     /// The weakest token at hand that allows `needed`.

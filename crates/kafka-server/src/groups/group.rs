@@ -90,6 +90,7 @@ struct CallUnderWay {
     committers: Vec<Answer<()>>,
     restarted: Vec<String>,
     advances: bool,
+    has_offsets: bool,
 }
 
 impl Group {
@@ -157,10 +158,21 @@ impl Group {
         }
     }
 
-    /// Tells those who wait for the write under way that the ledger has no room for it.
+    /// The ledger has no room for the write under way. Clients give up on hearing that, so it is said
+    /// only to those who most likely made the group grow. The others ask again.
     pub fn turn_away(mut self) {
-        let committers = self.call.into_iter().flat_map(|call| call.committers);
-        committers.for_each(|answer| refuse(answer, ResponseError::InvalidCommitOffsetSize));
+        let call = self.call.expect("a write was under way");
+        let has_extra = call.advances && self.members.values().any(|member| member.is_extra);
+        let has_new_id =
+            |id: &String, member: &Member| member.is_new || call.restarted.contains(id);
+        if has_extra {
+            self.members.retain(|_, member| member.is_extra);
+        } else if call.has_offsets {
+            let error = ResponseError::InvalidCommitOffsetSize;
+            return call.committers.into_iter().for_each(|answer| refuse(answer, error));
+        } else if self.members.iter().any(|(id, member)| has_new_id(id, member)) {
+            self.members.retain(|id, member| has_new_id(id, member));
+        }
         self.members.values_mut().for_each(|it| it.turn_away(ResponseError::GroupMaxSizeReached));
     }
 
@@ -200,6 +212,7 @@ impl Group {
             committers: std::mem::take(&mut self.committers),
             restarted: std::mem::take(&mut self.restarted),
             advances,
+            has_offsets: !self.offsets.is_empty(),
         });
         let next = has_new_ids.then(|| Membership {
             generation: if advances { self.next_generation() } else { self.generation },
@@ -307,6 +320,7 @@ impl Group {
         };
         replaced.iter_mut().for_each(|member| member.turn_away(error));
         (member.expires, member.is_new) = (now + member.record.session_timeout, is_new);
+        member.is_extra = replaced.as_ref().is_none_or(|earlier| earlier.is_extra);
         self.protocol_type = protocol_type;
         member.joining = Some(answer);
         // A static member that has restarted gets its partitions back, and disturbs nobody.

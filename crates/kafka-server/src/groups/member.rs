@@ -95,6 +95,8 @@ pub(super) struct Member {
     pub expires: Duration,
     /// Whether it has yet to learn its id.
     pub is_new: bool,
+    /// Whether it is in no generation yet, and replaces no member that was.
+    pub is_extra: bool,
     pub joining: Option<Answer<Joined>>,
     pub syncing: Option<Answer<Bytes>>,
 }
@@ -145,6 +147,7 @@ impl Member {
             protocols: Vec::new(),
             assignment: Bytes::new(),
             is_new: false,
+            is_extra: false,
             joining: None,
             syncing: None,
         }
@@ -194,6 +197,7 @@ impl Member {
     }
 
     pub fn enter_generation(&mut self, now: Duration) -> Option<Answer<Joined>> {
+        self.is_extra = false;
         self.is_new &= !self.has_joined();
         (self.expires, self.assignment) = (now + self.record.session_timeout, Bytes::new());
         self.joining.take()

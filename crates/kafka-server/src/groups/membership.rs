@@ -24,7 +24,7 @@ use kafka_protocol::protocol::StrBytes;
 use ledgerline_protocol::topics::{GroupSummary, MemberRecord};
 
 use super::ask;
-use super::member::{Caller, Joiner, Member, RECORDED_STATIC_ID, Request};
+use super::member::{Caller, Description, Joiner, Member, RECORDED_STATIC_ID, Request};
 use crate::access::MOST_NAME_BYTES;
 use crate::connection::Asker;
 use crate::wire::{code, millis, text};
@@ -179,18 +179,9 @@ pub(crate) async fn describe(
 }
 
 async fn describe_one(asker: &Asker, name: GroupId) -> DescribedGroup {
-    let found = ask(asker, &name, |answer| Ok(Request::Describe(answer))).await;
+    let found = find(asker, &name).await;
     let group = DescribedGroup::default().with_error_code(code(&found)).with_group_id(name);
     let Ok(found) = found else { return group };
-    // A group that has never had a generation exists only if somebody has committed for it.
-    let exists = found.is_written
-        || !found.members.is_empty()
-        || asker
-            .broker
-            .ledger
-            .read_group(&group.group_id)
-            .await
-            .is_ok_and(|it| !it.1.offsets.is_empty());
     let members = found.members.into_iter().map(|member| {
         DescribedGroupMember::default()
             .with_member_id(text(member.id))
@@ -201,10 +192,21 @@ async fn describe_one(asker: &Asker, name: GroupId) -> DescribedGroup {
             .with_member_assignment(member.assignment)
     });
     group
-        .with_group_state(text(if exists { found.state } else { "Dead" }))
+        .with_group_state(text(found.state))
         .with_protocol_type(text(found.protocol_type))
         .with_protocol_data(text(found.protocol))
         .with_members(members.collect())
+}
+
+async fn find(asker: &Asker, name: &str) -> Result<Description, ResponseError> {
+    let found = ask(asker, name, |answer| Ok(Request::Describe(answer))).await?;
+    if found.is_written || !found.members.is_empty() {
+        return Ok(found);
+    }
+    // A group that has never had a generation exists only if somebody has committed for it.
+    let stored = asker.broker.ledger.read_group(name).await;
+    let (_, record) = stored.map_err(|_| ResponseError::CoordinatorLoadInProgress)?;
+    Ok(if record.offsets.is_empty() { Description { state: "Dead", ..found } } else { found })
 }
 
 /// Tools ask every broker, so each node lists only the groups that it coordinates.

@@ -66,6 +66,10 @@ pub struct State {
     /// Every source record's value, by its offset.
     pub values: BTreeMap<PartitionId, Vec<String>>,
     pub groups: BTreeMap<String, GroupRecord>,
+    /// How many members and offsets a group has room for, together.
+    pub most_group_entries: Option<usize>,
+    /// Whether reads of groups fail.
+    pub are_groups_unreadable: bool,
     /// For each earlier history, where every partition ended in it.
     pub earlier_ends: Vec<u64>,
     /// Each batch that is read holds this, as if it were a copy.
@@ -356,6 +360,9 @@ impl Ledger for NodeView {
     fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
+            if state.are_groups_unreadable {
+                return Err(Unavailable);
+            }
             Ok((state.now.epoch, state.groups.get(&group).cloned().unwrap_or_default()))
         })
     }
@@ -373,7 +380,13 @@ impl Ledger for NodeView {
             if *written_at > after || record.membership.generation != write.generation {
                 return Ok((state.now.epoch, GroupVerdict::Fenced));
             }
-            record.apply(write);
+            let mut next = record.clone();
+            next.apply(write);
+            let entries = next.membership.members.len() + next.offsets.len();
+            if state.most_group_entries.is_some_and(|most| entries > most) {
+                return Ok((state.now.epoch, GroupVerdict::Full));
+            }
+            *record = next;
             *written_at = state.now.epoch;
             Ok((state.now.epoch, GroupVerdict::Written))
         })

@@ -397,3 +397,88 @@ fn a_node_that_is_cut_off_from_a_coordinator_evicts_none_of_its_members() {
     }
     assert_eq!((first.commit(1), stored_members(&rig)), (Ok(()), 2));
 }
+
+/// A consumer that hears `GROUP_MAX_SIZE_REACHED` stops for good.
+#[test]
+fn a_full_group_turns_away_only_its_newcomer() {
+    let rig = Rig::new();
+    let ((mut first, mut second), mut third) = (pair(&rig), Consumer::new(&rig));
+    rig.ledger.state.lock().most_group_entries = Some(2);
+    [&mut third, &mut first, &mut second].into_iter().for_each(Consumer::join);
+    let answers = [&mut first, &mut second, &mut third]
+        .map(|consumer| outcome(consumer.client.receive::<JoinGroupResponse>().error_code));
+    assert_eq!(answers, [Err(NotCoordinator), Err(NotCoordinator), Err(GroupMaxSizeReached)]);
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    assert_eq!(settle(&rig, &mut [&mut first, &mut second]), 2);
+}
+
+#[test]
+fn a_commit_that_finds_no_room_turns_no_member_away() {
+    let rig = Rig::new();
+    let (mut first, mut second) = pair(&rig);
+    rig.ledger.state.lock().most_group_entries = Some(2);
+    first.join();
+    assert_eq!(second.commit(1), Err(InvalidCommitOffsetSize));
+    let answer = first.client.receive::<JoinGroupResponse>();
+    assert_eq!(outcome(answer.error_code), Err(NotCoordinator));
+}
+
+#[test]
+fn a_static_member_that_restarts_keeps_its_place_in_a_full_group() {
+    let rig = Rig::new();
+    let ((mut first, _second), mut third) = (pair(&rig), Consumer::new(&rig));
+    let mut again = Consumer { instance: Some("second"), ..Consumer::new(&rig) };
+    rig.ledger.state.lock().most_group_entries = Some(2);
+    [&mut third, &mut again, &mut first].into_iter().for_each(Consumer::join);
+    let answers = [&mut again, &mut third]
+        .map(|consumer| outcome(consumer.client.receive::<JoinGroupResponse>().error_code));
+    assert_eq!(answers, [Err(NotCoordinator), Err(GroupMaxSizeReached)]);
+}
+
+#[test]
+fn a_group_whose_offsets_cannot_be_read_is_not_called_dead() {
+    let rig = Rig::new();
+    let mut client = rig.connect(coordinator(&rig));
+    client.ask(8, &commit(GROUP, "", -1, 5));
+    rig.ledger.state.lock().are_groups_unreadable = true;
+    let described = client.ask(5, &DescribeGroupsRequest::default().with_groups(vec![text(GROUP)]));
+    assert_eq!(outcome(described.groups[0].error_code), Err(CoordinatorLoadInProgress));
+}
+
+#[test]
+fn of_two_coordinators_after_a_cut_link_only_one_confirms_commits() {
+    let rig = Rig::new();
+    let ((mut first, second), old) = (pair(&rig), coordinator(&rig));
+    rig.ledger.state.lock().cut_off = Some(old);
+    let rival = rig.connect((old + 1) % NODES).ask(3, &find(GROUP)).node_id.0 / 10;
+    let mut third = Consumer { client: rig.connect(rival as u16), ..Consumer::new(&rig) };
+    third.join();
+    rig.commit();
+    // The old coordinator still hears its members, while the rival drops them.
+    assert_eq!(first.heartbeat(), Ok(()));
+    let leavers = [first.joined.member_id.clone(), second.joined.member_id.clone()];
+    let leavers = leavers.map(|id| MemberIdentity::default().with_member_id(id));
+    let leave = LeaveGroupRequest::default().with_group_id(text(GROUP));
+    rig.connect(rival as u16).ask(5, &leave.with_members(leavers.into()));
+    assert_eq!((settle(&rig, &mut [&mut third]), third.commit(100)), (2, Ok(())));
+    assert_eq!([first.commit(10), first.commit(10)], [Err(NotCoordinator), Err(UnknownMemberId)]);
+    assert_eq!(committed(&rig), 100);
+}
+
+/// A known issue. This is what `rd_kafka_list_groups` does, and no request says which id it is meant for.
+#[test]
+#[should_panic = "a group is listed several times"]
+fn the_brokers_that_librdkafka_sees_together_list_each_group_once() {
+    let rig = Rig::new();
+    let connect = |node| {
+        let mut client = rig.connect(node);
+        client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text("librdkafka")));
+        client
+    };
+    connect(coordinator(&rig)).ask(8, &commit(GROUP, "", -1, 5));
+    let brokers = connect(0).ask(13, &MetadataRequest::default()).brokers;
+    let lists = brokers.iter().flat_map(|broker| {
+        connect((broker.node_id.0 / 10) as u16).ask(0, &ListGroupsRequest::default()).groups
+    });
+    assert!(lists.count() <= 1, "a group is listed several times");
+}

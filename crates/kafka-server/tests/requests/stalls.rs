@@ -73,3 +73,18 @@ fn events_that_are_logged_and_then_sent_under_a_new_epoch_do_not_run_again() {
     assert_eq!([send(1, (3, 0), 8, "ef"), send(1, (3, 2), 8, "ef")], [Ok(5), Ok(7)]);
     assert_eq!(rig.ledger.values(0).concat(), "abcdeefef");
 }
+
+/// A known issue. The same bytes would come from a client that had missed the first answer.
+#[test]
+#[should_panic = "a new event was refused"]
+fn a_new_event_just_like_the_last_can_begin_an_epoch() {
+    let rig = Rig::new();
+    let send = |producer_epoch| {
+        let mut writer = BatchWriter::default();
+        writer.push(None, Some(b"event"), &[]);
+        let sequence = ProducerSequence { producer_id: 1, producer_epoch, base_sequence: 0 };
+        rig.connect(0).produce(SOURCE, 0, writer.finish_at(7, Some(sequence), Compression::None))
+    };
+    assert_eq!(send(0), Ok(0));
+    assert_eq!(send(1), Ok(1), "a new event was refused");
+}

@@ -48,6 +48,7 @@ pub async fn run(
              that its `address` is a free port of this machine"
         )
     })?;
+    crate::server::remember_tokens(config, &own.dir)?;
     let (started, is_log_new) = (Arc::new(OnceLock::new()), Arc::<AtomicBool>::default());
     let peers = Arc::new(OnceLock::new());
     let router = routes::router(own, (started.clone(), peers.clone()), is_log_new.clone());

@@ -25,6 +25,52 @@ fn read_everything(ledger: &Ledger) -> Result<()> {
     Ok(())
 }
 
+/// Trials take turns at flipping a bit, cutting the end off, and replacing it.
+fn damaged(ledger: &mut Ledger, original: &[u8], trial: u32) -> Vec<u8> {
+    let (mut bytes, at) = (original.to_vec(), ledger.random.random_range(0..original.len()));
+    match trial % 3 {
+        0 => bytes[at] ^= 1 << ledger.random.random_range(0..8),
+        1 => bytes.truncate(at.max(1)),
+        _ => bytes[at..].iter_mut().for_each(|it| *it ^= ledger.random.random_range(1..255)),
+    }
+    bytes
+}
+
+#[test]
+fn beside_second_copies_a_damaged_file_is_named_or_its_copy_is_read() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    ledger.run(2);
+    let folder = ledger.folder().to_owned();
+    for file in files_under(&folder) {
+        let (original, name) =
+            (fs::read(&file).unwrap(), file.file_name().unwrap().to_str().unwrap());
+        let is_spare = file.starts_with(folder.join("copies"))
+            || name.ends_with(".copy")
+            || name.ends_with(".results");
+        let check = |ledger: &Ledger, must_read: bool| {
+            if let Err(error) = read_everything(ledger) {
+                assert!(!must_read, "{file:?} was not needed: {error}");
+                assert!(
+                    error.to_string().contains(name) || !file.exists() && error.is_missing(),
+                    "{error}"
+                );
+            }
+        };
+        for trial in 0..30 {
+            fs::write(&file, damaged(&mut ledger, &original, trial)).unwrap();
+            check(&ledger, is_spare);
+        }
+        fs::remove_file(&file).unwrap();
+        check(&ledger, is_spare);
+        if folder.join("copies").join(file.strip_prefix(&folder).unwrap()).exists() {
+            wait(ledger.checkpoint_store.put_back_lost_documents()).unwrap();
+            assert_eq!(fs::read(&file).unwrap(), original);
+        }
+        fs::write(&file, original).unwrap();
+        check(&ledger, true);
+    }
+}
+
 #[test]
 fn every_flipped_truncated_replaced_or_missing_file_is_noticed() {
     let mut ledger = Ledger::in_folder(1, 1);
@@ -39,15 +85,7 @@ fn every_flipped_truncated_replaced_or_missing_file_is_noticed() {
     for file in files {
         let (original, name) = (fs::read(&file).unwrap(), file.file_name().unwrap());
         for trial in 0..30 {
-            let (mut bytes, at) = (original.clone(), ledger.random.random_range(0..original.len()));
-            match trial % 3 {
-                0 => bytes[at] ^= 1 << ledger.random.random_range(0..8),
-                1 => bytes.truncate(at.max(1)),
-                _ => {
-                    bytes[at..].iter_mut().for_each(|it| *it ^= ledger.random.random_range(1..255))
-                }
-            }
-            fs::write(&file, bytes).unwrap();
+            fs::write(&file, damaged(&mut ledger, &original, trial)).unwrap();
             let error = read_everything(&ledger).expect_err(name.to_str().unwrap());
             assert!(
                 matches!(

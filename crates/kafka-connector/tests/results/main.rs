@@ -167,15 +167,29 @@ fn results_that_the_publisher_was_never_given_come_from_the_checkpoints() {
     ledger.assert_holds(1..13);
 }
 
-#[test]
-fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back() {
+/// A ledger whose file of unpublished results holds zeros, with that file and what it held.
+fn with_corrupt_results() -> (Ledger, std::path::PathBuf, Vec<u8>) {
     let mut ledger = Ledger::create(TestCluster::kafka(1));
     ledger.checkpoint(2);
     let files = std::fs::read_dir(ledger.kafka.dir().join("store/data/0000-4096")).unwrap();
     let file = files.map(|file| file.unwrap().path()).min().unwrap();
-    std::fs::remove_file(file.with_extension("results.copy")).unwrap();
     let original = std::fs::read(&file).unwrap();
     std::fs::write(&file, vec![0; original.len()]).unwrap();
+    (ledger, file, original)
+}
+
+#[test]
+fn stored_results_that_are_corrupt_are_published_from_their_second_copy() {
+    let (ledger, ..) = with_corrupt_results();
+    let replica = ledger.replica();
+    replica.publish(3..4, true);
+    ledger.assert_holds(1..4);
+}
+
+#[test]
+fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back() {
+    let (ledger, file, original) = with_corrupt_results();
+    std::fs::remove_file(file.with_extension("results.copy")).unwrap();
     let replica = ledger.replica();
     replica.publish(3..4, true);
     assert!(replica.await_alert("results_held").contains("lost or corrupt"));

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::thread;
 
@@ -214,21 +215,35 @@ pub fn a_slow_event_that_was_answered_is_never_rejected() {
     assert_eq!(site.bump(), 3);
 }
 
-pub fn an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected() {
+fn newest_in(site: &Site, folder: &str) -> PathBuf {
+    let files = fs::read_dir(site.path("ledger/checkpoints").join(folder)).unwrap();
+    files.map(|file| file.unwrap().path()).max().unwrap()
+}
+
+/// A ledger as a crash between a part and its manifest leaves it. Its last event would now hang.
+fn with_an_unfinished_checkpoint() -> Site {
     let mut site = Site::new();
     let gate = site.path("gate");
     File::create(&gate).unwrap();
     site.post(&waiting_for(&gate)).join().unwrap().unwrap();
     assert_eq!(site.exported_rows(), ["1,2"]);
     site.kill();
-    // This leaves a part without a manifest. From a readable part, the start would make one.
-    let newest = |folder: &str| {
-        let files = fs::read_dir(site.path("ledger/checkpoints").join(folder)).unwrap();
-        files.map(|file| file.unwrap().path()).max().unwrap()
-    };
-    fs::remove_file(newest("manifests")).unwrap();
-    fs::write(newest("parts"), "garbled").unwrap();
+    fs::remove_file(newest_in(&site, "manifests")).unwrap();
     fs::remove_file(&gate).unwrap();
+    site
+}
+
+pub fn a_start_finishes_an_unfinished_checkpoint_and_runs_none_of_its_events_again() {
+    let mut site = with_an_unfinished_checkpoint();
+    site.restart();
+    assert_eq!((site.bump(), site.alert()), (3, None));
+    assert_eq!(site.exported_rows(), ["1,3"]);
+}
+
+pub fn an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected() {
+    let mut site = with_an_unfinished_checkpoint();
+    // From a readable part, the start would finish the checkpoint.
+    fs::write(newest_in(&site, "parts"), "garbled").unwrap();
     site.restart();
     let reject = ["poison", "reject", &site.suspect(), "--wait", "15"];
     assert_holds(&site.run(&reject).unwrap_err(), "shard 0 has finished epoch");

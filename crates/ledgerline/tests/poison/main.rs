@@ -47,6 +47,7 @@ fn main() -> ExitCode {
         embedded::a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict,
         embedded::an_event_that_passes_its_trial_is_run,
         embedded::a_slow_event_that_was_answered_is_never_rejected,
+        embedded::a_start_finishes_an_unfinished_checkpoint_and_runs_none_of_its_events_again,
         embedded::an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected,
         embedded::an_event_that_an_earlier_build_answered_is_not_rejected,
         embedded::an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation,

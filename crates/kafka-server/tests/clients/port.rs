@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{BatchWriter, Compression};
@@ -15,6 +15,8 @@ use crate::stage::{PATIENCE, Stage, wait_until};
 
 /// With this much a listener has 8 seats for strangers, and 128 places.
 const MEMORY_BYTES: usize = 16 << 20;
+/// The port closes a silent stranger's socket after this long in any case.
+const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
 /// Produce in version 3, with acks=all, to partition 0 of `payments`.
 const HEAD: &[u8] =
@@ -79,12 +81,16 @@ fn small_stage() -> Stage {
 
 #[test]
 fn silent_strangers_hold_few_sockets_and_keep_no_client_out() {
-    let stage = small_stage();
-    let strangers = Vec::from_iter((0..100).map(|_| connect(&stage)));
-    // The port has then been through all that came before.
-    let _client = log_in(&stage, "writer");
-    // A few may have lost their seats a moment ago, and not be closed yet.
-    assert!(open_among(&strangers) <= 3 * 8);
+    wait_until("a flood leaves no more sockets than seats, before any has timed out", || {
+        let (stage, began) = (small_stage(), Instant::now());
+        let strangers = Vec::from_iter((0..100).map(|_| connect(&stage)));
+        // The port has then been through all that came before.
+        let _client = log_in(&stage, "writer");
+        // A few may have lost their seats a moment ago, and not be closed yet.
+        let open = open_among(&strangers);
+        assert!(open <= 3 * 8);
+        open <= 8 && began.elapsed() < STRANGER_PATIENCE
+    });
 }
 
 #[test]

@@ -86,7 +86,17 @@ fn writes_each_record_once_and_in_order_through_mishaps(start: Start) {
     let are_over = || stage.ledger.state.lock().mishaps.is_empty();
     wait_until("the mishaps are over", || are_over() || producer.lines().len() == 20_000);
     stage.stop(1);
-    check_acknowledgements(&stage, producer.finish(), 20_000);
+    let (mut lines, mut count) = (producer.finish(), 20_000);
+    // Further producers meet the mishaps that it has left.
+    loop {
+        check_acknowledgements(&stage, lines.clone(), count);
+        if are_over() {
+            return;
+        }
+        let label = format!("{count}-");
+        lines.extend(start(&["produce", &stage.address(), &label, "1000", "default"]).finish());
+        count += 1000;
+    }
 }
 
 fn go(client: &'static str, story: fn(Start)) {

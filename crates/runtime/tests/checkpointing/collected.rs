@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::pin::pin;
 use std::sync::Arc;
 
 use ledgerline_protocol::Checkpoint;
@@ -39,21 +40,24 @@ async fn restore_through_a_merge(loses_its_pin: bool) {
     let last = if loses_its_pin { 4 * EPOCHS } else { EPOCHS };
     // This holds the restore up once it has planned, and before it has stored any piece.
     let obstacle = Obstacle::at(own.join("staging"));
-    let interfere = async {
-        warnings.wait_on_any_thread_for(&format!("a checkpoint in {}", own.display())).await;
-        merge_and_collect(&ledger).await;
-        if loses_its_pin {
-            for epoch in EPOCHS + 1..=last {
-                ledger.upload(epoch..=epoch).await;
-                let _ = fs::remove_dir_all(ledger.folder.join("checkpoints/pins"));
-                ledger.compact_and_collect().await;
-            }
+    let mut restore = pin!(ledger.restore(&state_store));
+    let held_up = format!("a checkpoint in {}", own.display());
+    tokio::select! {
+        epoch = &mut restore => panic!("it reached {epoch} despite the obstacle"),
+        () = warnings.wait_on_any_thread_for(&held_up) => {}
+    }
+    // Nothing polls the restore meanwhile, so it cannot start again before the last checkpoint.
+    merge_and_collect(&ledger).await;
+    if loses_its_pin {
+        for epoch in EPOCHS + 1..=last {
+            ledger.upload(epoch..=epoch).await;
+            let _ = fs::remove_dir_all(ledger.folder.join("checkpoints/pins"));
+            ledger.compact_and_collect().await;
         }
-        drop(obstacle);
-    };
-    let (reached, ()) = tokio::join!(ledger.restore(&state_store), interfere);
-    assert_eq!(reached.cmp(&EPOCHS), last.cmp(&EPOCHS));
-    check_holds(&state_store, reached);
+    }
+    drop(obstacle);
+    assert_eq!(restore.await, last);
+    check_holds(&state_store, last);
     let store = ledger.checkpoint_store.url();
     warnings.wait_on_any_thread_for(&format!("again, for want of {store}")).await;
     let restart = warnings.niceness_of(&format!("epoch {EPOCHS}, in {store} is missing"));

@@ -104,8 +104,6 @@ impl Backup {
 mod tests {
     use super::*;
 
-    /// Each keeps the last point of the build before it too.
-    const BUILDS: usize = 5;
     const KEEP: Duration = Duration::from_millis(35 * DAY_MS);
 
     #[test]
@@ -128,7 +126,10 @@ mod tests {
             points.push(PointName { stretch: 0, epoch: Epoch(minute), time_ms, is_first });
             points = kept(&points, (time_ms, minute.checked_sub(35 * 24 * 60).map(Epoch)), KEEP);
             assert!(points[0].time_ms <= start_ms.max(time_ms - 35 * DAY_MS), "minute {minute}");
-            assert!(points[0].time_ms + 36 * DAY_MS >= time_ms && points.len() < 95 + BUILDS);
+            // A build's last point stays beside the next one's first, and is the only extra.
+            let last_points =
+                points.iter().filter(|point| point.epoch.0 % 10_007 == 10_006).count();
+            assert!(points[0].time_ms + 36 * DAY_MS >= time_ms && points.len() - last_points < 95);
             assert_eq!(points.last().unwrap().time_ms, time_ms);
         }
         let minutes = Vec::from_iter(points.iter().map(|point| point.epoch.0));

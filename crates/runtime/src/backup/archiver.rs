@@ -126,3 +126,35 @@ impl Archiver {
         Ok(lag >= limit && aged > Some(report.epoch))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_clock_that_is_a_year_ahead_gives_no_backup_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let config: Config =
+            from_value(json!({"checkpoints": {"url": folder.path()}, "nodes": []})).unwrap();
+        let (store, layout) =
+            (CheckpointStore::open(&config.checkpoints).unwrap(), Layout::default());
+        let mut oldest_kept = Checkpoint::genesis(&layout, []);
+        oldest_kept.epoch.0 = 10;
+        let archiver =
+            Archiver { config, ledger: 1, layout, shard: ShardId(0), store, log: Weak::new() };
+        let true_ms = now_ms() - 365 * 24 * 3_600_000;
+        for (archive_seconds, is_given_up) in [(24 * 3600, false), (0, true)] {
+            let report = json!({
+                "url": "backup", "epoch": 1, "offsets": [0], "current_to_ms": true_ms,
+                "written_ms": true_ms, "archive_seconds": archive_seconds, "archive_bytes": 1 << 30,
+            });
+            let report = from_value(report).unwrap();
+            assert_eq!(
+                archiver.has_lagged_too_long(&report, &oldest_kept).await.unwrap(),
+                is_given_up
+            );
+        }
+    }
+}

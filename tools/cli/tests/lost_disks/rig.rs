@@ -83,12 +83,17 @@ impl Rig {
     }
 
     /// The kinds of all nodes' alerts. Only a replica that reads a source sees what that has lost.
+    /// It waits for each node's answer, so that silence does not pass for the absence of an alert.
     pub fn alerts(&self) -> Vec<String> {
         let mut kinds = Vec::new();
         for node in &self.ledger.nodes {
-            let (_, status) = node.request("GET", "/v1/status", "").unwrap_or_default();
-            let status: Value = serde_json::from_str(&status).unwrap_or_default();
-            let alerts = status["alerts"].as_array().into_iter().flatten();
+            let mut status = Value::Null;
+            self.eventually("a node lists its alerts", || {
+                let (_, body) = node.request("GET", "/v1/status", "").unwrap_or_default();
+                status = serde_json::from_str(&body).unwrap_or_default();
+                status["alerts"].is_array()
+            });
+            let alerts = status["alerts"].as_array().unwrap().iter();
             kinds.extend(alerts.map(|alert| alert["kind"].as_str().unwrap().to_owned()));
         }
         kinds

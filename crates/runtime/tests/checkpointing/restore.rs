@@ -4,12 +4,13 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::{TableId, table_of};
-use ledgerline_checkpoints::{Proposal, SortedPart, Verdict};
-use ledgerline_engine::Part;
-use ledgerline_protocol::ShardId;
+use ledgerline_checkpoints::{Indexing, Proposal, SortedPart, Verdict};
+use ledgerline_engine::{Input, Part};
+use ledgerline_protocol::{Epoch, ShardId};
 use ledgerline_runtime::checkpoint::restore;
 use tempfile::tempdir;
 
@@ -33,6 +34,43 @@ async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open()
     }
 }
 
+/// Approves a second configuration, and returns its number.
+async fn approve(ledger: &Ledger, shards: u16, index: Option<&str>) -> u32 {
+    let tables = ["first", "second", "third"].into_iter().chain(index).map(String::from).collect();
+    let (expiring, starts, replacements) = Default::default();
+    let next = Proposal {
+        identity: identity(shards),
+        tables,
+        expiring,
+        starts,
+        replacements,
+        indexes: Vec::from_iter(index.map(|_| TableId(3))),
+        checked: None,
+    };
+    let next = ledger.checkpoint_store.propose(0, next).await.unwrap().configuration();
+    ledger.checkpoint_store.decide(next, Verdict::Approved).await.unwrap();
+    next
+}
+
+/// The part lacks the index, and the next restore would find nothing left to read.
+#[tokio::test]
+async fn a_replica_does_not_store_its_own_part_of_the_checkpoint_at_which_an_index_begins() {
+    let folder = tempdir().unwrap();
+    let mut ledger = Ledger::create(folder.path(), 1).await;
+    ledger.checkpoint_store =
+        ledger.checkpoint_store.with_indexer(Arc::new(|_, _, _, _| Ok(Indexing::Built)));
+    let replica = ledger.replica(0).await;
+    replica.checkpointer.save(ledger.part(1, &changes_at(1)));
+    assert_eq!(replica.stored().await.unwrap(), 1);
+
+    approve(&ledger, 1, Some("index")).await;
+    replica.checkpointer.save(Part { ends_configuration: true, ..ledger.part(2, &changes_at(2)) });
+    while !matches!(next(&replica.received).await.unwrap(), Input::CheckpointComplete(Epoch(2))) {}
+    // Nothing marks the decision not to store it. A slow machine can only miss the fault.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    check_holds(&replica.state_store, 1);
+}
+
 /// A node learns its configuration, and the ledger may move on before the node restores.
 #[tokio::test]
 async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
@@ -42,19 +80,7 @@ async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
     ledger.upload([1]).await;
     assert_eq!(ledger.restore(&state_store).await, 1);
 
-    let tables = ["first", "second", "third"].map(String::from).into();
-    let (expiring, starts, replacements) = Default::default();
-    let next = Proposal {
-        identity: identity(2),
-        tables,
-        expiring,
-        starts,
-        replacements,
-        indexes: Vec::new(),
-        checked: None,
-    };
-    let next = checkpoint_store.propose(0, next).await.unwrap().configuration();
-    checkpoint_store.decide(next, Verdict::Approved).await.unwrap();
+    let next = approve(&ledger, 2, None).await;
     let last = Part { ends_configuration: true, ..ledger.part(2, &changes_at(2)) };
     checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&last, 1)).await.unwrap();
 

@@ -11,4 +11,5 @@ mod keys;
 mod ledger;
 mod moves;
 mod outage;
+mod receipts;
 mod restore;

@@ -34,6 +34,7 @@ struct Bench {
     saved: Vec<Epoch>,
     /// What it has told its peer about posted requests.
     post_replies: Vec<PostReply>,
+    answers_fetches: bool,
 }
 
 impl Bench {
@@ -72,6 +73,7 @@ impl Bench {
             published,
             saved,
             post_replies,
+            answers_fetches: true,
         };
         (0..lanes).for_each(|lane| bench.give(log_end(LaneId(lane), Vec::new())));
         bench
@@ -143,7 +145,7 @@ impl Bench {
     fn carry_out(&mut self, output: Output) -> Option<Input> {
         match output {
             Output::Job(job) => return Some(Input::Finished(job.run())),
-            Output::Fetch(fetch) => {
+            Output::Fetch(fetch) if self.answers_fetches => {
                 let mut fetched = fetch.answer();
                 fetch.keys().for_each(|_| fetched.push(None));
                 return Some(Input::Fetched(fetched));
@@ -361,6 +363,23 @@ fn a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_
         bench.give(log_end(lane, vec![(epoch.0 as i64, batch)]));
     }
     assert!((1..5).contains(&rivals), "it cut rivals to {rivals} batches of 20");
+}
+
+#[test]
+fn a_replica_that_finishes_no_epoch_soon_stops_following_the_other_lanes() {
+    let settings = Settings { epochs_in_flight: 2, ..Settings::default() };
+    let (mut bench, lane, mut follows) = (Bench::with_lanes(2, settings), LaneId(1), 0);
+    bench.answers_fetches = false;
+    let key = tallyway::application().table_named("wallets").unwrap().key_from_text("1").unwrap();
+    bench.give(Input::Read(Read::of_keys(Ticket { node: NODE, number: 0 }, vec![key])));
+    for epoch in (1..=8).map(Epoch) {
+        let header = Header { lane, epoch, follows, leading_replica: 1, ..Header::default() };
+        let (batch, digest) = Batch::encode(1, header, Default::default());
+        follows = digest;
+        bench.give(log_end(lane, vec![(epoch.0 as i64, batch)]));
+    }
+    assert_eq!(bench.replica.report().done, Epoch(0));
+    assert_eq!(bench.appended, 4, "it leads for twice as many epochs as may be in flight");
 }
 
 #[test]

@@ -161,10 +161,14 @@ def turn_on(ledger, registry):
     ledger.run(f"layout apply {CONFIG}")
 
 
+def missing_schema(number: int) -> dict[str, str]:
+    return {"status": "rejected", "reason": "malformed", "detail": f"the registry has no schema {number}"}
+
+
 def check_bad_records(clients, write):
     rejected = {"status": "rejected", "reason": "malformed"}
     for number in [0, 2**32 - 1, *range(2**24, 2**24 + 20)]:
-        clients.send_bytes(1, b"\0" + number.to_bytes(4) + b"x", rejected | {"detail": f"the registry has no schema {number}"})
+        clients.send_bytes(1, b"\0" + number.to_bytes(4) + b"x", missing_schema(number))
         clients.send(1, write)
     whole = write({"id": "t", "time": 0, "from": 1, "to": 2, "amount": 0, "currency": "USD"})
     clients.send_bytes(2, whole, rejected | {"detail": "amount must be plain digits, from 1 to 10^15"})
@@ -290,8 +294,9 @@ def check(ledger, registry, follower):
         clients.send_many(5, [*known, second, third])
         check_bad_records(clients, second)
     registry.delay_s = 4
-    clients.send_bytes(1, b"\0\0\1\0\0", {"reason": "malformed"})
-    clients.send_bytes(2, b"\0\0\1\0\1", {"reason": "malformed"}, clients.plain_producer)
+    clients.send_bytes(1, b"\0\0\1\0\0", missing_schema(65536))
+    clients.send(1, first)
+    clients.send_bytes(2, b"\0\0\1\0\1", missing_schema(65537), clients.plain_producer)
     # The registry must first deny these ids for that long.
     time.sleep(90)
     clients.await_results()

@@ -65,7 +65,7 @@ pub struct Scenario {
     /// How the last replica of each shard differs from the others. The run must then halt.
     pub flaw: Option<Flaw>,
     pub workload: Workload,
-    /// Whether one table has megabytes of large rows, and nodes run short of memory.
+    /// Whether one table has hundreds of large rows, and nodes run short of memory.
     pub has_large_rows: bool,
     /// Whether, beside the faults, one node's RocksDB cannot write its manifest for a while.
     pub jams_state_store: bool,
@@ -98,7 +98,6 @@ impl Scenario {
         scenario.workload.has_pages = arguments.pages;
         if arguments.indexes {
             scenario.workload.add_indexes(seed);
-            scenario.has_large_rows &= !scenario.workload.shape().indexes.hold_texts();
         }
         if arguments.scopes {
             scenario.workload.add_scopes(seed);
@@ -225,7 +224,9 @@ impl Scenario {
 
     pub fn starting_rows(&self, dice: &mut Dice) -> Vec<(Key, Row)> {
         let mut rows = self.workload.starting_rows(dice);
-        let large = |number| (Key::Note(number, 1), Row::Text("large".repeat(4_000)));
+        // An entry of an index has at most 1,024 bytes, so no ledger could hold a larger note then.
+        let words = if self.workload.shape().indexes.hold_texts() { 190 } else { 4_000 };
+        let large = |number| (Key::Note(number, 1), Row::Text("large".repeat(words)));
         rows.extend((0..if self.has_large_rows { 500 } else { 0 }).map(large));
         rows
     }

@@ -191,17 +191,21 @@ async fn expect_halt() {
 
 /// Requests that were sent again may still be queued, and a checkpoint may still be due. After that
 /// no more epochs may begin. Under small limits the queue drains slowly, so the patience begins with
-/// its last event. An event that ran again would fail the other checks.
+/// its last event. It begins anew at most once for each event that still lacks a result.
 async fn expect_rest() {
     let newest = || world(|world| world.witness.newest_epoch());
-    let (with_events, mut waits) = (|| world(|world| world.witness.epochs_with_events()), 0);
+    let events_run = || world(|world| world.witness.events_run());
+    let (mut renewals, mut waits) = (world(|world| world.history.without_result()), 0);
     while waits < 8 {
-        let (before, events_before) = (newest(), with_events());
+        let (before, events_before) = (newest(), events_run());
         sleep(REST).await;
         if newest() == before {
             return;
         }
-        waits = if with_events() > events_before { 0 } else { waits + 1 };
+        waits += 1;
+        if events_run() > events_before && renewals > 0 {
+            (renewals, waits) = (renewals - 1, 0);
+        }
     }
     world(|world| world.fail(Promise::Conduct, "epochs keep running with no traffic".into()));
 }

@@ -134,11 +134,6 @@ impl Witness {
         self.seen().coverage.add(coverage);
     }
 
-    /// How often a node has done an epoch with events. It is 0 unless it studies epochs.
-    pub fn epochs_with_events(&self) -> u64 {
-        self.seen().coverage.0.get("epochs with events").copied().unwrap_or(0)
-    }
-
     pub fn has_noted(&self, what: &str) -> bool {
         self.seen().coverage.0.contains_key(what)
     }

@@ -112,6 +112,11 @@ impl History {
         self.events.len()
     }
 
+    /// How many events have no known result, whether or not they are owed one.
+    pub fn without_result(&self) -> usize {
+        self.events.iter().filter(|event| event.result.is_none()).count()
+    }
+
     pub fn event(&self, id: usize) -> &Event {
         &self.events[id]
     }

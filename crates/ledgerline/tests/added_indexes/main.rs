@@ -7,9 +7,10 @@ mod busy;
 mod coins;
 mod site;
 
-use std::process::ExitCode;
+use std::process::{Child, ExitCode};
 use std::{fs, thread};
 
+use ledgerline_config::Config;
 use ledgerline_local::sorted_rows;
 use serde_json::{Value, json};
 
@@ -19,7 +20,7 @@ const MEMBERS: u64 = 5000;
 const TEAMS: u64 = 7;
 
 fn main() -> ExitCode {
-    if std::env::args().any(|it| it == "--config" || it == "--dir") {
+    if std::env::args().any(|it| it == "--config" || it == "--dir" || it == "--from") {
         return ledgerline::main(application::build());
     }
     let stories = [
@@ -31,18 +32,23 @@ fn main() -> ExitCode {
             (format!("{kind}_{name}"), thread::spawn(move || story(&Site::new(is_cluster))))
         })
     };
+    let last = std::iter::once_with(|| {
+        let story = || list_lost_events(&Site::new(true));
+        ("lost_events_are_listed_across_a_refused_index".to_owned(), thread::spawn(story))
+    });
     let mut code = ExitCode::SUCCESS;
-    for (name, thread) in stories.into_iter().flat_map(start) {
+    for (name, thread) in stories.into_iter().flat_map(start).chain(last) {
         let passed = thread.join().is_ok();
         let verdict = if passed { "ok" } else { "FAILED" };
         println!("test {name} ... {verdict}");
         code = if passed { code } else { ExitCode::FAILURE };
     }
-    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 4 passed" } else { "FAILED" });
+    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 5 passed" } else { "FAILED" });
     code
 }
 
-fn add_indexes(site: &Site) {
+/// Starts a ledger that has the next version at hand, and returns the follower of its backup.
+fn start_with_a_backup(site: &Site) -> Child {
     let rows = String::from_iter((0..MEMBERS).map(|id| format!("{id},m{id},{}\n", id % TEAMS)));
     let odd =
         format!("9000,{},\n9001,twice,\n9002,twice,\n9003,\"a,b+c d&é\",\n", application::GATE);
@@ -58,10 +64,30 @@ fn add_indexes(site: &Site) {
         "{refusal}"
     );
     site.start();
-    let mut follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
     eventually("the backup has begun", || fs::read_dir(site.path("backup/points")).ok()?.next())
         .unwrap();
+    follower
+}
 
+/// New lanes are known by their configuration's number, and a refused index uses one up.
+fn list_lost_events(site: &Site) {
+    let mut follower = start_with_a_backup(site);
+    signal("TERM", follower.id().into());
+    assert!(follower.wait().unwrap().success());
+    activate_in_the_end(site);
+    let lanes = Config::load(&site.path("ledger/ledgerline.toml")).unwrap().lanes();
+    site.run(&format!("local resize --dir ledger --lanes {}", lanes + 2)).unwrap();
+    // Each request's key picks its lane, so some of these are in the new ones.
+    (0..40).for_each(|_| drop(site.send([json!({"put": [9006, "the last", null]})])));
+    site.kill_nodes();
+    site.run("backup fence --from backup --accept-data-loss --old-ledger-stopped").unwrap();
+    let lost = site.output_of(&format!("backup lost-events {CONFIG} --from backup")).unwrap();
+    assert_eq!(lost.matches("the last").count(), 40, "{lost}");
+}
+
+fn add_indexes(site: &Site) {
+    let mut follower = start_with_a_backup(site);
     thread::scope(|scope| {
         let story = scope.spawn(|| activate_in_the_end(site));
         // Some rounds always follow the activation.

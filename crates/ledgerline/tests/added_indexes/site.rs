@@ -69,8 +69,15 @@ impl Site {
 
     /// Fails with what the command says on standard error.
     pub fn run(&self, words: &str) -> Result<(), String> {
+        self.output_of(words).map(drop)
+    }
+
+    /// As [`run`](Self::run), and it returns the standard output.
+    pub fn output_of(&self, words: &str) -> Result<String, String> {
         let output = self.command(words).output().unwrap();
-        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+        let [text, errors] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        output.status.success().then_some(text).ok_or(errors)
     }
 
     pub fn start(&self) {

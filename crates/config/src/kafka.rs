@@ -60,8 +60,8 @@ pub struct KafkaConfig {
     /// then take them too, and consumers get the results of both.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_unclaimed_topics: bool,
-    /// How long an event stays in its source after the ledger has ordered it, by default 604800,
-    /// which is a week. The ledger trims only the sources that it created.
+    /// How long an event stays in its source after a checkpoint has covered it, by default 604800,
+    /// which is a week. The ledger trims only the sources that it created or inherited.
     /// After a change, run `settings apply`.
     pub trim_sources_after_seconds: Option<u64>,
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one

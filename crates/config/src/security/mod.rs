@@ -35,7 +35,7 @@ pub struct SecurityConfig {
     pub mesh: Option<TlsFiles>,
     /// TLS for the HTTP API and for the nodes' Kafka ports. Commands check the nodes against its `ca`.
     pub http: Option<TlsFiles>,
-    /// Bearer tokens for the HTTP API, which are also Kafka clients' passwords. With this section, only the health probes are open.
+    /// Bearer tokens for the HTTP API, which are also Kafka clients' passwords. With this section, only the health probes and the console's page are open.
     pub tokens: Option<Tokens>,
 }
 

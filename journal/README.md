@@ -15,6 +15,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
+- [weakened-promises](weakened-promises.md): the exceptions, contradictions and dropped promises of 0.2.0, and what came of each.
 - [not-promised](not-promised.md): every entry of "What is not promised": which were fixed, which take malice, and which cannot be fixed.
 
 ## Running epochs fast

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_protocol::{Limits, Message, Payload, Results, Step};
+use ledgerline_protocol::{Epoch, Limits, Message, Payload, Read, Results, Step};
 
 use super::World;
 use crate::scopes::LETTERS;
@@ -28,6 +28,8 @@ pub struct Sizes {
     /// The most rows that one event may use in its scopes, and what such events may have added to a note.
     unnamed_rows: usize,
     unnamed_letters: usize,
+    /// The most rows that one search may use, for each epoch of which the order log has a search.
+    searched_rows: BTreeMap<Epoch, usize>,
     /// The keys of all tries of reads, and of all events, each with one more for itself.
     read_keys: usize,
     event_keys: usize,
@@ -86,29 +88,43 @@ impl Sizes {
         self.read_keys += keys + 1;
     }
 
-    /// A client's search has two scopes, and looks one row beyond its page.
-    pub fn note_search(&mut self, rows: usize) {
-        self.note_read(2);
-        self.unnamed_rows = self.unnamed_rows.max(rows + 1);
+    /// A search looks one row beyond its page. It excuses nothing in any other epoch.
+    pub fn note_searches(&mut self, epoch: Epoch, reads: &[Read]) {
+        for scan in reads.iter().filter(|read| read.is_search).flat_map(|read| &read.scan) {
+            let most = self.searched_rows.entry(epoch).or_default();
+            *most = (*most).max(scan.most_rows + 1);
+        }
     }
 
-    /// The most that any one transaction's rows can take.
-    fn transaction_bytes(&self) -> usize {
+    /// The most that any one transaction's rows can take, beside searches for so many rows.
+    fn transaction_bytes(&self, searched_rows: usize) -> usize {
+        let unnamed_rows = self.unnamed_rows.max(searched_rows);
         let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);
         let all = self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum::<usize>());
         let mut notes = Vec::from_iter(self.letters.values());
         notes.sort_unstable();
-        let largest_notes: usize = notes.into_iter().rev().take(self.unnamed_rows).sum();
-        let unnamed = self.unnamed_rows * ITEM_BYTES + largest_notes + self.unnamed_letters;
+        let largest_notes: usize = notes.into_iter().rev().take(unnamed_rows).sum();
+        let unnamed = unnamed_rows * ITEM_BYTES + largest_notes + self.unnamed_letters;
         all.max().unwrap_or(0) + unnamed + TIMERS_OF_EVENT * self.timer_bytes
     }
 
-    /// Whether `bytes` is within `limit_bytes` and so many transactions.
-    fn allows(&mut self, bytes: usize, limit_bytes: usize, transactions: usize) -> bool {
-        if bytes > limit_bytes + transactions * self.known_bytes {
-            self.known_bytes = self.transaction_bytes();
+    /// Whether `bytes` is within `limit_bytes` and so many transactions of this epoch.
+    fn allows(
+        &mut self,
+        epoch: Epoch,
+        bytes: usize,
+        limit_bytes: usize,
+        transactions: usize,
+    ) -> bool {
+        let fits = |transaction_bytes| bytes <= limit_bytes + transactions * transaction_bytes;
+        if !fits(self.known_bytes) {
+            self.known_bytes = self.transaction_bytes(0);
         }
-        bytes <= limit_bytes + transactions * self.known_bytes
+        fits(self.known_bytes)
+            || self
+                .searched_rows
+                .get(&epoch)
+                .is_some_and(|&rows| fits(self.transaction_bytes(rows)))
     }
 }
 
@@ -154,7 +170,7 @@ impl World<'_> {
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
             Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
-        let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);
+        let is_bounded = self.sizes.allows(name.epoch, bytes, limit_bytes, transactions);
         check!(is_bounded, Bounded, "{name} has {bytes} bytes");
         Ok(())
     }

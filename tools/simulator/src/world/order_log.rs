@@ -96,6 +96,7 @@ impl World<'_> {
                 self.history.hotfixes.extend(hotfix.map(|it| ((lane, *epoch), it)));
             }
         } else if let Ok(Some(batch)) = Batch::decode(LEDGER, &record) {
+            self.sizes.note_searches(batch.header.epoch, &batch.reads);
             let produced = batch.produced().iter().map(|it| it.stamp.count as usize);
             let calls = batch.reads.len() + batch.group_calls.len();
             let most = self.most_transactions.entry((batch.header.epoch, lane)).or_default();

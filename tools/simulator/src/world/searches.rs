@@ -27,7 +27,8 @@ impl World<'_> {
             return;
         }
         if let Some(id) = self.any_process() {
-            self.sizes.note_search(search.count);
+            // A search has two scopes.
+            self.sizes.note_read(2);
             let (node, question) = (self.process(id).node, self.history.ask_search(wanted));
             let ticket = self.ticket(node, Purpose::Search(reader, question));
             let read = Read::of_search(ticket, search.scan(&self.application, most_bytes));

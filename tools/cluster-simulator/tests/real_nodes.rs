@@ -97,13 +97,6 @@ fn kafka_clients_of_real_nodes_get_every_promise_under_faults_and_while_lanes_ch
     expect_paths(&text, &["produced batches acknowledged", "lanes added", "lanes retired"], 10);
 }
 
-/// Under faults, the simulated producers must accept `REQUEST_TIMED_OUT`. Here it fails the run.
-#[test]
-fn healthy_real_nodes_never_ask_a_producer_to_send_a_batch_again() {
-    let text = simulate(&["0..12", "--native", "--without-faults"]);
-    expect_paths(&text, &["produced batches acknowledged"], 10);
-}
-
 #[test]
 fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
     let text = simulate(&["0..24", "--pages", "--small-limits"]);

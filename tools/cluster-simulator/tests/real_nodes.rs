@@ -97,6 +97,13 @@ fn kafka_clients_of_real_nodes_get_every_promise_under_faults_and_while_lanes_ch
     expect_paths(&text, &["produced batches acknowledged", "lanes added", "lanes retired"], 10);
 }
 
+/// The simulated producers accept `REQUEST_TIMED_OUT` only where something may stall the ledger.
+#[test]
+fn undisturbed_real_nodes_never_ask_a_producer_to_send_a_batch_again() {
+    let text = simulate(&["0..20", "--native", "--without-faults"]);
+    expect_paths(&text, &["batches that may not time out"], 10);
+}
+
 #[test]
 fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
     let text = simulate(&["0..24", "--pages", "--small-limits"]);

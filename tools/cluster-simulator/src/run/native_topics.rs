@@ -87,6 +87,9 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
             let (events, first) = (batches[acknowledged], answer.base_offset.cast_unsigned());
             world(|world| {
                 world.note("produced batches acknowledged");
+                if !world.scenario.may_stall {
+                    world.note("batches that may not time out");
+                }
                 let verdict = world.history.numbered(events, first);
                 world.expect(verdict);
                 if first < end {

@@ -2,11 +2,11 @@
 
 use ledgerline_api::erased::{EventPayload, Outcome};
 use ledgerline_api::{Fields, Rejection};
-use ledgerline_formats::{Decoder, Schema, schema_id};
+use ledgerline_formats::{Decoder, Rules, Schema, schema_id};
 use ledgerline_protocol::batch::Batch;
 
-/// A producer's batch is never split, and each of its many small records may grow by kilobytes. So one
-/// partition's records in one batch may come to only this much, which bounds the time that they take.
+/// By the first rules, one partition's records in one batch may come to only this much. Now each record has
+/// only its own bound, so that none is rejected for its neighbours.
 const RUN_BYTES: usize = 128 << 20;
 
 /// A schema, after its id.
@@ -54,7 +54,7 @@ impl<'b> EventDecoder<'b> {
             _ => self.last.insert((id, self.find(id)?)).1,
         };
         let misfit = |why| malformed(&format!("the record does not fit schema {id}: {why}"));
-        if self.run_bytes >= RUN_BYTES {
+        if self.run_bytes >= RUN_BYTES && self.batch.rules == Rules::First {
             return Err(malformed("the record's batch has over 128 MiB once it is decoded"));
         }
         let decoded = self.decoder.decode(schema, value).map_err(misfit)?;
@@ -89,17 +89,28 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_run_that_grows_too_much_is_cut_off_and_the_next_is_not() {
+    /// How many of 10,000 records of 16 KiB are decoded, in each of two runs.
+    fn decoded_by(rules: Rules) -> [usize; 2] {
         let types = vec![avro::Type::Enum(vec!["x".repeat(16 << 10)])];
         let schema = Schema::new(Format::Avro(avro::Schema { types, root: 0 })).unwrap();
-        let batch = Batch { schemas: vec![(1, Ok(schema))], ..Batch::default() };
+        let batch = Batch { schemas: vec![(1, Ok(schema))], rules, ..Batch::default() };
         let (mut decoder, record) =
             (EventDecoder::new(&batch), EventPayload::Value(&[0, 0, 0, 0, 1, 0]));
-        for _ in 0..2 {
+        std::array::from_fn(|_| {
             decoder.begin_run(true);
-            let decoded = (0..10_000).filter(|_| decoder.decode(record).is_ok()).count();
+            (0..10_000).filter(|_| decoder.decode(record).is_ok()).count()
+        })
+    }
+
+    #[test]
+    fn an_older_run_that_grows_too_much_is_cut_off_and_the_next_is_not() {
+        for decoded in decoded_by(Rules::First) {
             assert!((8000..=8192).contains(&decoded), "{decoded}");
         }
+    }
+
+    #[test]
+    fn no_record_is_rejected_for_the_size_of_its_neighbours() {
+        assert_eq!(decoded_by(Rules::Second), [10_000; 2]);
     }
 }

@@ -23,7 +23,7 @@ const AT_ONCE: usize = 8;
 const AFTER_ANSWER: Duration = Duration::from_millis(10);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// A registry's server may lag behind the one that gave a producer its id. So it must deny an id for this
-/// long without a break. Later events with that id then need only one more denial.
+/// long without a break. Later events with that id then wait for less.
 const DENIAL: Duration = Duration::from_secs(90);
 /// So many such ids are remembered, each for so long after its last denial. It may yet be given out.
 const MOST_DENIED: usize = 4096;
@@ -137,14 +137,21 @@ impl Shared {
 
     fn believes_denial(&self, id: u32, since: &mut Option<Instant>) -> bool {
         let mut denied = self.denied.lock();
-        let stands = denied.remove(&id).is_some_and(|last| last.elapsed() < DENIAL_LASTS);
-        if stands || since.get_or_insert_with(Instant::now).elapsed() >= DENIAL {
+        let since = *since.get_or_insert_with(Instant::now);
+        let stands = denied.get(&id).is_some_and(|last| last.elapsed() < DENIAL_LASTS);
+        // The wait grows back while no id is rejected, so strays take only a small share of the time.
+        let patience = denied.values().max().filter(|_| stands).map_or(DENIAL, |latest| {
+            let quiet_s = since.saturating_duration_since(*latest).as_secs();
+            Duration::from_secs(quiet_s * DENIAL.as_secs() / DENIAL_LASTS.as_secs())
+        });
+        let is_believed = since.elapsed() >= patience;
+        if is_believed {
             if denied.len() >= MOST_DENIED {
                 denied.clear();
             }
             denied.insert(id, Instant::now());
         }
-        denied.contains_key(&id) || !LIKELY_IDS.contains(&id)
+        is_believed || !LIKELY_IDS.contains(&id)
     }
 
     async fn ask(&self, id: u32) -> Result<Found> {
@@ -240,6 +247,16 @@ mod tests {
         assert!(finder.0.take_turn(LaneId(0), 1, &mut None).await);
         store.update_settings(|_| second.clone()).await.unwrap();
         assert!(!finder.0.take_turn(LaneId(0), 2, &mut None).await);
+    }
+
+    #[test]
+    fn the_wait_for_an_id_that_was_rejected_grows_back() {
+        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
+        let finder = SchemaFinder::new((None, false), None, inputs, &troubles);
+        finder.0.denied.lock().insert(7, Instant::now() - DENIAL_LASTS / 2);
+        let mut since = None;
+        assert!(!finder.0.believes_denial(7, &mut since));
+        assert!(finder.0.believes_denial(7, &mut since.map(|since| since - DENIAL / 2)));
     }
 
     #[tokio::test]

@@ -308,6 +308,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A value of one of Google's common types was taken for unsent](protobuf-built-in-types.md)
 - [Go's message indexes were read as Java's](gos-message-indexes.md)
 - [The largest double was `malformed` in JSON](largest-double-is-malformed.md)
+- [No URL reached the row whose key is empty](empty-key-has-no-url.md)
+- [A backlog of events with a wide schema was partly rejected](backlog-rejects-wide-events.md)
 - [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
 - [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)
 - [The Python client could not send a `Decimal` or a `UUID`](python-client-refuses-decimals.md)
@@ -337,6 +339,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink ended or hung in outages](sink-does-not-outlast-outages.md)
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
 - [The sink ended when rows traded a value that a foreign key refers to](sink-ends-at-a-foreign-key.md)
+- [A reload emptied a user's inheriting table, and overwrote a user's column](sink-overwrites-heirs-and-namesakes.md)
+- [A foreign key between two copied tables ended the sink](sink-writes-parents-too-early.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
 - [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)

@@ -19,3 +19,7 @@ without the fix.
 
 An independent test of the fix, by a model, showed that cost (`old_denial_rejects_a_new_schema`). An id is now forgotten
 ten minutes after its last denial.
+
+Within those ten minutes the wait now grows back, by 9 s for each minute in which the replica has rejected no id. So stray
+records with known ids hold a partition for at most 13% of the time. The test is
+`the_wait_for_an_id_that_was_rejected_grows_back`, which was not run without that change.

@@ -341,6 +341,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink ended when rows traded a value that a foreign key refers to](sink-ends-at-a-foreign-key.md)
 - [A reload emptied a user's inheriting table, and overwrote a user's column](sink-overwrites-heirs-and-namesakes.md)
 - [A foreign key between two copied tables ended the sink](sink-writes-parents-too-early.md)
+- [A backlog on a slow link froze the sink](slow-link-freezes-the-sink.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
 - [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)

@@ -302,6 +302,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A newcomer with another assignor evicted a group after a failover](newcomer-evicts-a-group.md)
 - [A full consumer group turned its own members away](full-group-turns-its-members-away.md)
 - [A group whose offsets could not be read was described as dead](unreadable-group-is-called-dead.md)
+- [Thousands of new consumer groups made a node send its clients away](new-groups-hold-the-engine-up.md)
+- [kafka-python's producer failed for good after a long stall](kafka-python-fails-after-a-stall.md)
 - [Old log disks set the backup back](old-log-disks-set-the-backup-back.md)
 - [A lost segment of release 0.2, or of a restore, still hid intact records](old-segment-hides-intact-records.md)
 - [One damaged file in a backup blocked a takeover](one-damaged-file-blocks-a-takeover.md)

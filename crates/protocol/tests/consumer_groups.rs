@@ -92,3 +92,13 @@ fn groups_outlast_a_manifest_and_a_change_of_lanes() {
         serde_json::from_slice(&serde_json::to_vec(&checkpoint).unwrap()).unwrap();
     assert_eq!(read.lanes[0].consumer_groups, lane.groups);
 }
+
+#[test]
+fn restored_groups_leave_as_little_room_as_before() {
+    let mut lane = Lane::default();
+    while lane.write(&lane.writes.to_string(), 1, 100_000) == Written {}
+    let saved = serde_json::to_value(&lane.groups).unwrap();
+    assert_eq!(saved["0"].as_object().unwrap().len(), 4, "no size is stored");
+    lane.groups = serde_json::from_value(saved).unwrap();
+    assert_eq!([lane.write("new", 1, 100_000), lane.write("0", 2, 100_000)], [Full, Written]);
+}

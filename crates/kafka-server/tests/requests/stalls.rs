@@ -88,3 +88,17 @@ fn a_new_event_just_like_the_last_can_begin_an_epoch() {
     assert_eq!(send(0), Ok(0));
     assert_eq!(send(1), Ok(1), "a new event was refused");
 }
+
+/// kafka-python fails for good if this request has no answer after 30 s.
+#[test]
+fn a_request_for_a_producer_id_is_put_off_before_its_client_gives_up() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let request = InitProducerIdRequest::default().with_transactional_id(None);
+    client.send(4, &request);
+    client.assert_waiting();
+    rig.pass(25_000);
+    let answer = client.receive::<InitProducerIdResponse>();
+    assert_eq!(outcome(answer.error_code), Err(CoordinatorLoadInProgress));
+    assert_eq!(outcome(client.ask(4, &request).error_code), Ok(()));
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::PartitionId;
 use crate::codec::{Malformed, Reader};
@@ -142,7 +142,9 @@ pub enum GroupAnswer {
 
 /// Every group. A clone shares its memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ConsumerGroups(Arc<BTreeMap<Arc<str>, Stored>>);
+pub struct ConsumerGroups(#[serde(deserialize_with = "measured")] Arc<ByName>);
+
+type ByName = BTreeMap<Arc<str>, Stored>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Stored {
@@ -151,6 +153,15 @@ struct Stored {
     write: u64,
     epoch: Epoch,
     time: LedgerTime,
+    /// The record's size. Each write that grows a group adds up all of these, on the engine's thread.
+    #[serde(skip)]
+    record_bytes: usize,
+}
+
+fn measured<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<ByName>, D::Error> {
+    let mut groups = ByName::deserialize(deserializer)?;
+    groups.values_mut().for_each(|stored| stored.record_bytes = stored.record.bytes());
+    Ok(Arc::new(groups))
 }
 
 impl ConsumerGroups {
@@ -210,20 +221,21 @@ impl ConsumerGroups {
         }
         let mut record = GroupRecord::clone(&before.record);
         record.apply(write.clone());
-        let growth_bytes = record.bytes().saturating_sub(before.record.bytes());
+        let record_bytes = record.bytes();
+        let growth_bytes = record_bytes.saturating_sub(before.record_bytes);
         let room_bytes = MOST_BYTES / 4 * if is_new { 3 } else { 4 };
         if (is_new || growth_bytes > 0)
-            && (record.bytes() > MOST_GROUP_BYTES || self.bytes() + growth_bytes > room_bytes)
+            && (record_bytes > MOST_GROUP_BYTES || self.bytes() + growth_bytes > room_bytes)
         {
             return GroupVerdict::Full;
         }
-        let stored = Stored { record: Arc::new(record), write: id, epoch, time };
+        let stored = Stored { record: Arc::new(record), write: id, epoch, time, record_bytes };
         Arc::make_mut(&mut self.0).insert(group.into(), stored);
         GroupVerdict::Written
     }
 
     fn bytes(&self) -> usize {
-        self.0.iter().map(|(name, stored)| ENTRY_BYTES + name.len() + stored.record.bytes()).sum()
+        self.0.iter().map(|(name, stored)| ENTRY_BYTES + name.len() + stored.record_bytes).sum()
     }
 }
 

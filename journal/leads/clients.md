@@ -10,7 +10,7 @@
 | A token for `orders` joins groups named `orders.changes.X` | [Fixed](../bugs/readers-moved-others-offsets.md) earlier. |
 | A group's lag omits partitions without a commit; the console's totals drop while a shard is down | [Fixed](../bugs/false-figures-for-operators.md) earlier. |
 | A stopping node names no brokers | [Fixed](../bugs/doubtful-metadata-strands-clients.md) earlier. |
-| kafka-python fails for good after a stall | [Fixed](../bugs/kafka-python-fails-after-a-stall.md). |
+| kafka-python fails for good after a stall | [Tried and failed](../bugs/kafka-python-fails-after-a-stall.md). The change helps only a producer with no batch under way. |
 | Consumers that stop reading stall another | [Fixed](../bugs/consumers-overrun-memory.md) earlier. |
 | Creating 2,800 groups closes connections | [Fixed](../bugs/new-groups-hold-the-engine-up.md). |
 | A full group turns away all its members | [Fixed](../bugs/full-group-turns-its-members-away.md). |
@@ -36,6 +36,9 @@
 | With a slow broker out of sync, the failure of a second stalls | Not a bug. Going on would acknowledge events on one disk. The waits of 54 and 73 s are still not traced. |
 | librdkafka 2.16 crashes while partitions have no leader | Not begun. The fault is in that library. |
 | A new epoch fails if it begins with a record like a recent one | [Impossible](../what-cannot-be-told-apart.md#a-new-epoch-that-begins-with-a-known-record). It now has an expected failure. |
+| An HTTP reader skips records after foreign records and a power cut of Kafka | Not begun. An independent test, by a model, showed it in 3 of 3 runs. |
+| librdkafka's consumers with a rack rebalance when a node fails | Not begun. Shown likewise. |
+| A consumer on a slow link is cut off in the middle of a response | Not begun. Shown likewise, in 2 of 2 runs. |
 
 ## The unexplained stalls
 

@@ -139,3 +139,17 @@ fn librdkafka_keeps_its_connections_to_a_node_that_is_stopping() {
         assert!(topics[0].partitions.iter().all(|partition| partition.leader_id.0 / 10 != 1));
     }
 }
+
+/// A known issue. Its consumers with a rack rebalance when a partition's racks change.
+#[test]
+#[should_panic = "a replica has lost its rack"]
+fn librdkafka_sees_the_same_racks_while_a_replica_is_down() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text("librdkafka")));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[1].is_up = false);
+    let MetadataResponse { brokers, topics, .. } = client.ask(13, &metadata(&[SOURCE]));
+    let is_listed = |id: &BrokerId| brokers.iter().any(|broker| broker.node_id == *id);
+    let replicas = &topics[0].partitions[1].replica_nodes;
+    assert!(replicas.iter().all(is_listed), "a replica has lost its rack");
+}

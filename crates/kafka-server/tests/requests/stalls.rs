@@ -102,3 +102,17 @@ fn a_request_for_a_producer_id_is_put_off_before_its_client_gives_up() {
     assert_eq!(outcome(answer.error_code), Err(CoordinatorLoadInProgress));
     assert_eq!(outcome(client.ask(4, &request).error_code), Ok(()));
 }
+
+/// A known issue. When the batch times out at the client, so does the request behind it.
+#[test]
+#[should_panic = "kafka-python gives up first"]
+fn a_request_for_a_producer_id_is_put_off_in_time_behind_a_held_batch() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    rig.ledger.state.lock().is_stalled = true;
+    client.send(9, &idempotent(0).with_timeout_ms(30_000));
+    client.send(4, &InitProducerIdRequest::default().with_transactional_id(None));
+    client.assert_waiting();
+    rig.pass(29_900);
+    assert!(client.poll().is_ready() && client.poll().is_ready(), "kafka-python gives up first");
+}

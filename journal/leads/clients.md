@@ -10,7 +10,7 @@
 | A token for `orders` joins groups named `orders.changes.X` | [Fixed](../bugs/readers-moved-others-offsets.md) earlier. |
 | A group's lag omits partitions without a commit; the console's totals drop while a shard is down | [Fixed](../bugs/false-figures-for-operators.md) earlier. |
 | A stopping node names no brokers | [Fixed](../bugs/doubtful-metadata-strands-clients.md) earlier. |
-| kafka-python fails for good after a stall | [Tried and failed](../bugs/kafka-python-fails-after-a-stall.md). The change helps only a producer with no batch under way. |
+| kafka-python fails for good after a stall | [Tried and failed](../bugs/kafka-python-fails-after-a-stall.md). The cause is now known. |
 | Consumers that stop reading stall another | [Fixed](../bugs/consumers-overrun-memory.md) earlier. |
 | Creating 2,800 groups closes connections | [Fixed](../bugs/new-groups-hold-the-engine-up.md). |
 | A full group turns away all its members | [Fixed](../bugs/full-group-turns-its-members-away.md). |

@@ -60,9 +60,6 @@ const RENUMBERED: Failure = (
 );
 /// Clients that fail over quickly set timeouts which a busy ledger would often pass.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// After this a producer that needs an id is told to ask again. kafka-python fails for good if it has no
-/// answer after 30 s.
-const ID_PATIENCE: Duration = Duration::from_secs(20);
 /// What an unanswered request takes beside its frame, and what each of its topics and batches does.
 const ENTRY_BYTES: usize = 512;
 
@@ -348,9 +345,8 @@ pub(crate) async fn init_producer_id(
     } else if !asker.grant.may_produce() {
         Err(ResponseError::ClusterAuthorizationFailed)
     } else {
-        let (ledger, clock) = (&asker.broker.ledger, &asker.broker.clock);
-        let own = clock.before(clock.now() + ID_PATIENCE, ledger.new_producer()).await;
-        let id = own.and_then(|own| ledger.cluster().earlier_producers.id_for_client(own.ok()?));
+        let (ledger, own) = (&asker.broker.ledger, asker.broker.ledger.new_producer().await.ok());
+        let id = own.and_then(|own| ledger.cluster().earlier_producers.id_for_client(own));
         id.ok_or(ResponseError::CoordinatorLoadInProgress)
     };
     InitProducerIdResponse::default()

@@ -88,3 +88,17 @@ fn a_new_event_just_like_the_last_can_begin_an_epoch() {
     assert_eq!(send(0), Ok(0));
     assert_eq!(send(1), Ok(1), "a new event was refused");
 }
+
+/// A known issue. kafka-python hangs up at a batch's timeout, and fails for good if a request for a
+/// producer id waits behind that batch.
+#[test]
+#[should_panic = "kafka-python gives up first"]
+fn a_held_batch_is_answered_before_its_client_hangs_up() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    rig.ledger.state.lock().is_stalled = true;
+    client.send(9, &idempotent(0).with_timeout_ms(30_000));
+    client.assert_waiting();
+    rig.pass(29_900);
+    assert!(client.poll().is_ready(), "kafka-python gives up first");
+}

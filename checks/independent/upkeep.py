@@ -58,7 +58,7 @@ def expect_bases(cluster, _clients):
         return len(epochs) >= len(asked)
 
     old, asked, epochs = objects(cluster, "layers/*"), cluster.one_of_each_shard(), {}
-    for node, path in [(node, "/v1/bases") for node in asked] + [(asked[0], "/v1/checkpoints")]:
+    for node, path in [(node, "/v1/bases") for node in asked] + [(asked[0], "/v1/checkpoints?wait_ms=300000")]:
         status, body = request(node["http"], "POST", path)
         if status not in range(200, 300):
             raise RuntimeError(f"{node['name']} answered {path} with {status} {body[:200]}")

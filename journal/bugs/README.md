@@ -362,3 +362,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`verify` ran out of memory on long runs](verify-ran-out-of-memory.md)
 - [A web page under a name without a dot could read a ledger without tokens](web-pages-under-names-without-a-dot.md)
 - [A resize was approved though its nodes could not reach each other](wrong-mesh-address-stalls-a-resize.md)
+- [A resize parted two replicas that could not reach each other](resize-parts-unlinked-replicas.md)

@@ -7,11 +7,17 @@ paused, or the ledger stalled, it took 30 s. The reference promised 503 after 10
 
 **The cause.** It gave up early only if this node's own upload had already failed.
 
-**The fix.** After 10 s the node lists the parts, and answers 503 with what the checkpoint waits for: the ledger, the
-store or another shard. It waits on only while the store answers and its own shard's part is still being made. A flat
-limit was rejected, because each repeat asks for a newer checkpoint, so a ledger whose checkpoints take over 10 s could
-never be exported or resized.
+**The fix.** One deadline bounds the whole request. In its last 2 s the node lists the parts, so that the 503 says what
+the checkpoint waits for: the ledger, the store or a shard.
 
-**What it costs.** One listing every 2 s for a request that is older than 10 s.
+Each repeat asks for a newer checkpoint, so with 10 s alone a slow ledger could never be exported or resized. A first
+fix therefore waited on while the node's own shard was writing, and the reference was changed to say so. That weakened
+the promise. Now a caller that wants to wait says so with `wait_ms`, and our commands do. Answering a repeat with the
+first request's checkpoint was rejected: it may come from another client, which has seen later results.
 
-**The test.** `a_request_for_a_checkpoint_is_told_which_shard_cannot_write_its_part`.
+**What it costs.** One listing for a request that is about to give up. A script that relied on the undocumented 300 s
+must pass `wait_ms`.
+
+**The test.** `a_request_for_a_checkpoint_is_told_which_shard_cannot_write_its_part`, and
+`a_request_for_a_checkpoint_waits_only_as_long_as_it_says_for_the_nodes_own_part`, which got no answer in 120 s with
+only the first fix.

@@ -57,7 +57,7 @@ class Region:
         return self.post(transfer(uuid.uuid4().hex, 1, 2, amount))
 
     def checkpoint(self):
-        return fetch_json(self.port, "/v1/checkpoints", "")["epoch"]
+        return fetch_json(self.port, "/v1/checkpoints?wait_ms=300000", "")["epoch"]
 
     def start_follower(self, *words):
         self.rig.spawn(

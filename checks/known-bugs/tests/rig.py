@@ -90,7 +90,7 @@ def is_answered(*nodes):
 
 
 def is_saved():
-    return call(PORT, "/v1/checkpoints", "", timeout=15)[0] == 200
+    return call(PORT, "/v1/checkpoints?wait_ms=300000", "", timeout=15)[0] == 200
 
 
 def bearer(token):

@@ -12,7 +12,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::ShardId;
-use ledgerline_runtime::gateway::Gateway;
+use ledgerline_runtime::gateway::{Gateway, LONGEST_CHECKPOINT_WAIT};
 use ledgerline_runtime::log::cluster::Replay;
 use ledgerline_runtime::log::order::{LAST_READ_FILE, awaited_replicas, connect, last_whole_epoch};
 use ledgerline_runtime::replay::{
@@ -127,7 +127,7 @@ async fn save_all(gateways: &[Arc<Gateway>]) {
             None => sleep(POLL_INTERVAL).await,
         }
     };
-    while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
+    while !gateways[0].checkpoint(LONGEST_CHECKPOINT_WAIT).await.is_ok_and(|epoch| epoch >= end) {
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -330,8 +330,10 @@ async fn ask(client: &reqwest::Client, url: &str) -> Result<Epoch> {
     struct Answer {
         epoch: Epoch,
     }
+    // A repeat asks for a newer checkpoint, so one request must be able to outlast a slow one.
+    let url = format!("{url}/v1/checkpoints?wait_ms={}", CHECKPOINT_TIMEOUT.as_millis());
     loop {
-        let response = client.post(format!("{url}/v1/checkpoints")).send().await?;
+        let response = client.post(&url).send().await?;
         match response.status().as_u16() {
             429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
             _ => return Ok(accepted(response)?.json::<Answer>().await?.epoch),

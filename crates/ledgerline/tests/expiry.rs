@@ -184,7 +184,7 @@ async fn a_ledger_made_from_a_checkpoint_goes_on_from_its_time() {
     let folder = folder_with_starting_rows();
     Ledger::run(folder.path(), async |ledger| {
         ledger.await_expiry(1).await;
-        ledger.post("/v1/checkpoints", Value::Null).await;
+        ledger.post("/v1/checkpoints?wait_ms=300000", Value::Null).await;
     })
     .await;
     let [old, new] = ["ledger/checkpoints", "copy"].map(|name| {
@@ -210,7 +210,7 @@ async fn ever_new_rows_of_an_expiring_table_take_bounded_room_and_live_rows_stay
             ledger.write(false, first, &Vec::from_iter((0..NOTES_PER_ROUND).map(text))).await;
             ledger.write(true, first, &["kept"]).await;
             ledger.await_expiry(first).await;
-            ledger.post("/v1/checkpoints", Value::Null).await;
+            ledger.post("/v1/checkpoints?wait_ms=300000", Value::Null).await;
         }
         let most_bytes = ROUNDS * NOTES_PER_ROUND * NOTE_BYTES / 4;
         let is_bounded = async || {
@@ -218,7 +218,7 @@ async fn ever_new_rows_of_an_expiring_table_take_bounded_room_and_live_rows_stay
             println!("RocksDB, the cache and the checkpoint store take {taken:?} bytes");
             // A read is an epoch, without which there would be no new checkpoint.
             ledger.await_expiry(0).await;
-            ledger.post("/v1/checkpoints", Value::Null).await;
+            ledger.post("/v1/checkpoints?wait_ms=300000", Value::Null).await;
             taken.iter().all(|&bytes| bytes < most_bytes)
         };
         eventually("a quarter of what was written is left at most", is_bounded).await;

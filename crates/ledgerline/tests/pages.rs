@@ -113,7 +113,7 @@ fn pages_merge_stored_rows_with_later_writes_and_deletes_and_outlast_a_restart()
     with_ledger(folder.path(), async |client| {
         client.edit("a", (-300..300).step_by(2), Some(1)).await;
         client.edit("a, b", 7..9, Some(2)).await;
-        client.post("/v1/checkpoints", String::new()).await;
+        client.post("/v1/checkpoints?wait_ms=300000", String::new()).await;
     });
     with_ledger(folder.path(), async |client| {
         client.edit("a", 200..300, Some(1)).await;

@@ -228,18 +228,27 @@ impl Watch<'_> {
 
     /// It comes after the loading of tables, which need not wait for a peer that starts late.
     async fn until_linked(&self, next: &Identity, own: NodeId) {
-        while let Err(error) = self.check_new_links(next, own).await {
+        while let Err(error) = self.check_links(next, own).await {
             self.report_and_pause(next, error).await;
         }
     }
 
-    /// Dials each peer that this node has no link to yet, just as its next mesh will: where its own
-    /// file says, which may be a proxy, and with its own certificate.
-    async fn check_new_links(&self, next: &Identity, own: NodeId) -> Result<()> {
+    /// Dials this node's peers just as its next mesh will: where its own file says, which may be a
+    /// proxy, and with its own certificate.
+    ///
+    /// A ledger can run with a broken link between siblings, or to a shard that has another replica.
+    /// Any change of the nodes may end that, so every link between shards is tried, and a newcomer's.
+    async fn check_links(&self, next: &Identity, own: NodeId) -> Result<()> {
+        if next.configuration.has_members_of(&self.identity.configuration) {
+            return Ok(());
+        }
         let config = &next.configure(self.config);
         let is_new = |name: &str| self.identity.configuration.member(name).is_none();
         let mut peers = Vec::from_iter(next.configuration.members.iter().zip(&config.nodes));
-        peers.retain(|(peer, _)| peer.id != own && (is_new(self.name) || is_new(&peer.name)));
+        peers.retain(|(peer, _)| {
+            peer.id != own
+                && (peer.id.shard != own.shard || is_new(self.name) || is_new(&peer.name))
+        });
         let probes = peers.into_iter().map(|(Member { id, name, mesh, .. }, listed)| async move {
             let began = Instant::now();
             let mut probed = mesh::probe(config, next, own, *id).await;

@@ -113,7 +113,7 @@ fn the_vectors_pass_through_any_node_and_one_that_slept_reads_nothing_stale() {
     kill_process(sleeper.pid, Signal::STOP).unwrap();
     for some in late.chunks(20) {
         cluster.check_vectors(some, awake);
-        cluster.post(&awake[0], "/v1/checkpoints", "");
+        cluster.post(&awake[0], "/v1/checkpoints?wait_ms=300000", "");
     }
     kill_process(sleeper.pid, Signal::CONT).unwrap();
     nodes.iter().for_each(|node| cluster.check_final_wallets(node));

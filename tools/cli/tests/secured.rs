@@ -120,7 +120,7 @@ fn check_roles(folder: &Folder, url: &str) {
         (Method::POST, "/v1/reads", [401, 401, 400, 400, 400]),
         (Method::POST, "/v1/streams/transfers/batch", [401, 401, 403, 200, 200]),
         (Method::POST, "/v1/streams/none/events", [401, 401, 403, 404, 404]),
-        (Method::POST, "/v1/checkpoints", [401, 401, 403, 403, 200]),
+        (Method::POST, "/v1/checkpoints?wait_ms=300000", [401, 401, 403, 403, 200]),
         (Method::POST, "/v1/probe", [401, 401, 403, 403, 200]),
         (Method::POST, "/v1/decisions", [401, 401, 403, 403, 400]),
         (Method::POST, "/v1/poison/look", [401, 401, 403, 403, 200]),

@@ -129,7 +129,7 @@ impl Rolling {
     }
 
     fn store_the_rare_key(&self, node: usize) {
-        for (path, body) in [(ADD, &*self.add()), ("/v1/checkpoints", "")] {
+        for (path, body) in [(ADD, &*self.add()), ("/v1/checkpoints?wait_ms=300000", "")] {
             let post = || self.ledger.nodes[node].request("POST", path, body);
             wait_until("the old build goes on", || post().is_ok_and(|(status, _)| status == 200));
         }

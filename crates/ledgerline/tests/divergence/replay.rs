@@ -151,7 +151,7 @@ impl Embedded {
     }
 
     pub(crate) fn checkpoint(&self) {
-        self.post("/v1/checkpoints", String::new());
+        self.post("/v1/checkpoints?wait_ms=300000", String::new());
     }
 }
 

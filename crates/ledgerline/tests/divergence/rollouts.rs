@@ -176,7 +176,7 @@ pub fn a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_aske
     cluster.ledger.start();
     assert_eq!(cluster.add(number), number);
 
-    cluster.ledger.nodes[0].post("/v1/checkpoints", "");
+    cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
     let _hotfix = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
     assert_eq!([number, number + 1].map(|number| cluster.add(number)), [number, number + 2]);
 }
@@ -189,7 +189,7 @@ pub fn a_hotfix_is_rolled_back_under_load() {
         all.extend([0, 2, 1, 3].map(|node| cluster.deploy(node, name)));
         cluster.add(number);
         cluster.wait_until_all_are_ready();
-        cluster.ledger.nodes[0].post("/v1/checkpoints", "");
+        cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
     }
     let refuse = |number, node| cluster.add_until_refused(cluster.deploy(node, EARLIER), number);
     let number = [0, 2].into_iter().fold(2, refuse);

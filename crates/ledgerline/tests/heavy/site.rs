@@ -110,7 +110,7 @@ impl Site {
     }
 
     pub fn checkpoint(&self) {
-        let (status, answer) = self.poster()("/v1/checkpoints", String::new());
+        let (status, answer) = self.poster()("/v1/checkpoints?wait_ms=300000", String::new());
         assert_eq!(status, 200, "{answer}");
     }
 

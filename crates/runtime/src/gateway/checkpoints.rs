@@ -5,34 +5,36 @@ use std::time::Duration;
 
 use ledgerline_engine::Input;
 use ledgerline_protocol::Epoch;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{Failure, Gateway, Running, WANT_CHECKPOINT_INTERVAL};
 
-/// After this long, a request is told what its checkpoint waits for.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// A large part can take longer. Each repeat of the request would ask for one more checkpoint, and
-/// so might never succeed.
-const PATIENCE_WITH_OWN_PART: Duration = Duration::from_secs(300);
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The longest that a request may wait for its checkpoint.
+pub const LONGEST_CHECKPOINT_WAIT: Duration = Duration::from_secs(300);
+/// For the last so long of its wait, a request finds out what its checkpoint waits for.
+const DIAGNOSIS: Duration = Duration::from_secs(2);
+pub(super) const SILENT_STORE: &str = "the checkpoint store does not answer";
+
+pub(super) fn delayed(patience: Duration, why: &str) -> Failure {
+    Failure::Unavailable(format!("the checkpoint is delayed, even after {patience:?}: {why}"))
+}
 
 impl Gateway {
     /// Waits for a complete checkpoint that includes every result seen before the call.
-    pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
-        let delayed = |why: &str| Failure::Unavailable(format!("the checkpoint is delayed: {why}"));
+    ///
+    /// Each call asks for a newer checkpoint, so repeating it is no substitute for enough `patience`.
+    pub async fn checkpoint(&self, patience: Duration) -> Result<Epoch, Failure> {
         let began = Instant::now();
-        let read = timeout_at(began + PATIENCE, self.read(&[])).await;
-        let stalled = |_| delayed("the ledger is stalled; `status` says what it waits for");
+        let deadline = began + patience;
+        let read = timeout_at(deadline, self.read(&[])).await;
+        let stalled =
+            |_| delayed(patience, "the ledger is stalled; `status` says what it waits for");
         let wanted = read.map_err(stalled)??.epoch;
         let held_up = async {
-            sleep_until(began + PATIENCE).await;
-            while began.elapsed() < PATIENCE_WITH_OWN_PART {
-                if let Some(why) = self.what_holds_up_checkpoints().await? {
-                    return Err(delayed(&why));
-                }
-                sleep(LOOK_EVERY).await;
-            }
-            Err(delayed("this node has not finished its part in five minutes; see `status`"))
+            sleep_until(began + patience.saturating_sub(DIAGNOSIS)).await;
+            let why = timeout_at(deadline, self.what_holds_up_checkpoints()).await;
+            sleep_until(deadline).await;
+            Err(delayed(patience, &why.unwrap_or_else(|_| Ok(SILENT_STORE.into()))?))
         };
         tokio::select! {
             biased;
@@ -52,19 +54,17 @@ impl Gateway {
         }
     }
 
-    /// `None` while the store works, and the next checkpoint waits for this node's own shard.
-    async fn what_holds_up_checkpoints(&self) -> Result<Option<String>, Failure> {
+    async fn what_holds_up_checkpoints(&self) -> Result<String, Failure> {
         let look = |running: &Running| {
             (running.checkpoint_store.clone(), running.identity.clone(), running.node.shard)
         };
         let (store, identity, own) = self.with_replica(look).await?;
         if let Some(failure) = store.upload_failure() {
-            return Ok(Some(failure));
+            return Ok(failure);
         }
-        let parts = match timeout(LOOK_EVERY, store.uploaded_parts()).await {
-            Ok(Ok(parts)) => parts,
-            Ok(Err(error)) => return Ok(Some(error.to_string())),
-            Err(_) => return Ok(Some(format!("{} does not answer", store.url()))),
+        let parts = match store.uploaded_parts().await {
+            Ok(parts) => parts,
+            Err(error) => return Ok(error.to_string()),
         };
         let complete = *self.newest_complete.borrow();
         let next = parts.iter().map(|&(_, epoch)| epoch).filter(|&epoch| epoch > complete).min();
@@ -72,7 +72,10 @@ impl Gateway {
         for (slot, _) in parts.into_iter().filter(|&(_, epoch)| Some(epoch) == next) {
             awaited.remove(&identity.layout.owner_of_slot(slot));
         }
-        let other = awaited.first().filter(|_| !awaited.contains(&own));
-        Ok(other.map(|shard| format!("shard {shard} has not written its part; see `status`")))
+        let what = match awaited.get(&own).or(awaited.first()) {
+            Some(shard) => format!("shard {shard} has not written its part"),
+            None => "its manifest is not written yet".into(),
+        };
+        Ok(format!("{what}; see `status`, or give it longer with `wait_ms`"))
     }
 }

@@ -1,9 +1,12 @@
 //! The checkpoints that spare the next start a replay, perhaps with another build.
 
+use std::time::Duration;
+
 use ledgerline_engine::{Input, Report};
 use ledgerline_protocol::{Epoch, Hold, NodeId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::checkpoints::{SILENT_STORE, delayed};
 use super::{Failure, Gateway, Running, WANT_CHECKPOINT_INTERVAL};
 use crate::status::{Phase, Status};
 
@@ -31,11 +34,15 @@ impl Gateway {
 
     /// Takes a checkpoint that an operator has asked for. That is the step before a hotfix, so builds
     /// that were refused get another try.
-    pub async fn checkpoint_on_request(&self) -> Result<Epoch, Failure> {
-        let epoch = self.checkpoint().await?;
-        let store = self.with_replica(|running| running.checkpoint_store.clone()).await?;
-        let forgotten = store.forget_refused_builds().await;
-        forgotten.map(|()| epoch).map_err(|error| Failure::Unavailable(error.to_string()))
+    pub async fn checkpoint_on_request(&self, patience: Duration) -> Result<Epoch, Failure> {
+        let deadline = Instant::now() + patience;
+        let epoch = self.checkpoint(patience).await?;
+        let forget = async {
+            let store = self.with_replica(|running| running.checkpoint_store.clone()).await?;
+            let forgotten = store.forget_refused_builds().await;
+            forgotten.map(|()| epoch).map_err(|error| Failure::Unavailable(error.to_string()))
+        };
+        timeout_at(deadline, forget).await.map_err(|_| delayed(patience, SILENT_STORE))?
     }
 
     /// Operators can stop their clients before a hotfix, but not the timers. A build that is being

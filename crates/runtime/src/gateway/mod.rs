@@ -39,6 +39,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::allowance::Allowance;
+pub use self::checkpoints::LONGEST_CHECKPOINT_WAIT;
 use self::clocks::Clocks;
 pub(crate) use self::listening::Standing;
 pub use self::posting::{Moment, Submission};

@@ -5,19 +5,20 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Decision;
-use ledgerline_runtime::gateway::Failure;
+use ledgerline_runtime::gateway::{Failure, LONGEST_CHECKPOINT_WAIT};
 use ledgerline_runtime::poison::{self, Testimony};
 use ledgerline_runtime::status::{CommittedOffsets, GroupLags, Overview, Status, Surveyor};
 use ledgerline_security::renewal;
 use ledgerline_support::HeldResults;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::admission::Unread;
 use super::error::{Error, Kind};
@@ -81,12 +82,22 @@ pub(super) struct CompleteCheckpoint {
     epoch: u64,
 }
 
+const USUAL_CHECKPOINT_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CheckpointWanted {
+    /// How long to wait before answering 503, in milliseconds: 10,000 by default, and up to 300,000.
+    wait_ms: Option<u64>,
+}
+
 /// Take a checkpoint
 ///
 /// Answers once a checkpoint is complete that includes every result seen before the request.
 #[utoipa::path(
     post,
     path = "/v1/checkpoints",
+    params(CheckpointWanted),
     responses(
         (status = 200, body = CompleteCheckpoint, description = "It is in the checkpoint store"),
         (status = "default", body = Error),
@@ -95,11 +106,18 @@ pub(super) struct CompleteCheckpoint {
 pub(super) async fn take_checkpoint(
     State(api): Shared,
     headers: axum::http::HeaderMap,
+    query: Result<Query<CheckpointWanted>, QueryRejection>,
 ) -> Result<Json<CompleteCheckpoint>, Error> {
+    let asked =
+        query.map(|query| query.wait_ms.map_or(USUAL_CHECKPOINT_WAIT, Duration::from_millis));
+    let Some(patience) = asked.ok().filter(|&asked| asked <= LONGEST_CHECKPOINT_WAIT) else {
+        let most = LONGEST_CHECKPOINT_WAIT.as_millis();
+        return Err(Kind::BadRequest.because(format!("give a `wait_ms` up to {most}")));
+    };
     // Only our own commands name the ledger. An export's checkpoint makes way for no hotfix.
     let epoch = match headers.contains_key(ledgerline_runtime::status::LEDGER_HEADER) {
-        true => api.gateway.checkpoint().await?,
-        false => api.gateway.checkpoint_on_request().await?,
+        true => api.gateway.checkpoint(patience).await?,
+        false => api.gateway.checkpoint_on_request(patience).await?,
     };
     Ok(Json(CompleteCheckpoint { epoch: epoch.0 }))
 }

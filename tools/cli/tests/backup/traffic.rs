@@ -106,7 +106,12 @@ impl Traffic {
     /// Has the ledger complete a checkpoint, and returns its epoch.
     pub fn checkpoint(&self, url: &str) -> u64 {
         let ask = || {
-            self.client.post(format!("{url}/v1/checkpoints")).send().ok()?.error_for_status().ok()
+            self.client
+                .post(format!("{url}/v1/checkpoints?wait_ms=300000"))
+                .send()
+                .ok()?
+                .error_for_status()
+                .ok()
         };
         json(&eventually("it saves", ask).text().unwrap())["epoch"].as_u64().unwrap()
     }

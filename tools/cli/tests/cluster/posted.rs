@@ -131,7 +131,7 @@ fn hedged_requests_run_once_and_reach_kafka_once_through_the_loss_of_every_node_
     requests.push((BATCH, batch("long", 20_000).into_bytes()));
     let hedge = |(number, (path, body)): (usize, &(&str, Vec<u8>))| {
         if number == 20 {
-            nodes[0].post("/v1/checkpoints", "");
+            nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
             find(&nodes[3]).unwrap().kill();
         }
         let send = |at: usize| post(&nodes[(number + at) % 3], path, &number.to_string(), body);
@@ -268,7 +268,7 @@ fn verify_fails_while_kafka_lacks_results_that_a_checkpoint_counts() {
     // Only the first few of these can wait in the broker's socket.
     for key in 0..40 {
         post(node, EVENT, &key.to_string(), b"{}");
-        node.post("/v1/checkpoints", "");
+        node.post("/v1/checkpoints?wait_ms=300000", "");
     }
     let (snapshot, from) = (TempDir::new().unwrap(), tables.to_str().unwrap());
     let snapshot = snapshot.path().to_str().unwrap();
@@ -325,7 +325,7 @@ fn every_answer_to_two_hedging_loaders_verifies_though_a_node_dies() {
 
     // A malformed event changes no table, so only the topic shows that it is not in the recording.
     post(&ledger.nodes[1], EVENT, "unrecorded", b"{}");
-    ledger.nodes[1].post("/v1/checkpoints", "");
+    ledger.nodes[1].post("/v1/checkpoints?wait_ms=300000", "");
     let error = ledger.run(&verify).unwrap_err();
     assert!(error.contains("the 8001 events and results in the `.posted` topics"), "{error}");
 }

@@ -157,7 +157,7 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
         let rest = r#""time":0,"from":2,"to":1,"amount":1,"currency":"USD""#;
         node.post("/v1/streams/transfers/events", &format!(r#"{{"id":"t{sent}",{rest}}}"#));
     };
-    let checkpoint = || json(&node.post("/v1/checkpoints", ""))["epoch"].as_u64();
+    let checkpoint = || json(&node.post("/v1/checkpoints?wait_ms=300000", ""))["epoch"].as_u64();
     let get = |path| json(&node.request("GET", path, "").unwrap().1);
     let await_stored = |epoch| {
         eventually("the state store holds it", || {

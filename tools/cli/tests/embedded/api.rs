@@ -153,7 +153,7 @@ fn status_and_metrics_count_what_the_ledger_did() {
     let site = Site::with_vectors();
     let mut server = site.serve();
     server.client.post(TRANSFERS, transfer("a", 1, 2, 10) + "\nnonsense");
-    let checkpoint = json(&server.client.post("/v1/checkpoints", ""));
+    let checkpoint = json(&server.client.post("/v1/checkpoints?wait_ms=300000", ""));
 
     let mut status = ledgerline();
     status.args(["status", "--config"]).arg(site.config());

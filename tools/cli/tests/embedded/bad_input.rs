@@ -182,7 +182,7 @@ fn a_corrupt_base_that_no_merge_reads_is_written_anew() {
     eventually("the store is mended", || {
         sent += 1;
         server.client.post(TRANSFER, transfer(&format!("t{sent}"), 1, 2, 1));
-        server.client.post("/v1/checkpoints", "");
+        server.client.post("/v1/checkpoints?wait_ms=300000", "");
         (!bases.iter().any(|file| file.exists())).then_some(())
     });
     assert!(server.process.terminate().success());
@@ -208,7 +208,7 @@ fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger
         let mut checkpoint = || {
             sent += 1;
             server.client.post(TRANSFER, transfer(&format!("t{sent}"), 1, 2, 1));
-            server.client.post("/v1/checkpoints", "");
+            server.client.post("/v1/checkpoints?wait_ms=300000", "");
         };
         checkpoint();
         let mut damaged = files("data/0000-4096");

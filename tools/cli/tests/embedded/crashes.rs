@@ -115,7 +115,7 @@ fn the_order_log_is_retired_and_a_restart_does_without_it() {
         server.client.post(TRANSFERS, transfer(&format!("t{number}"), 1, 2, 1) + &padding);
     }
     eventually("the oldest segment is deleted", || {
-        server.client.post("/v1/checkpoints", "");
+        server.client.post("/v1/checkpoints?wait_ms=300000", "");
         (!oldest_segment.exists()).then_some(())
     });
     server.client.post(TRANSFERS, transfer("last", 1, 2, 1));

@@ -140,7 +140,7 @@ fn no_decision_stops_the_ledger_or_releases_a_partition_that_is_not_held() {
     drop(server);
     let client = &site.serve().client;
     client.post(TRANSFER, transfer("a", 1, 2, 10));
-    client.post("/v1/checkpoints", "");
+    client.post("/v1/checkpoints?wait_ms=300000", "");
 }
 
 #[test]
@@ -283,7 +283,7 @@ fn silent_strangers_leave_the_ledger_its_files() {
     // A silent connection would time out by itself after twice as long.
     let (began, patience) = (Instant::now(), Duration::from_secs(60));
     loop {
-        let waiting = send(address, &request("POST", b"/v1/checkpoints", "", b""));
+        let waiting = send(address, &request("POST", b"/v1/checkpoints?wait_ms=300000", "", b""));
         waiting.set_read_timeout(Some(patience)).unwrap();
         // A ledger that finds that it was paused closes what is in its backlog.
         match status_of(waiting) {

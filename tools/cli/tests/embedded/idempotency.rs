@@ -56,7 +56,7 @@ fn every_copy_gets_the_same_bytes_through_hedges_checkpoints_and_kills() {
         }
         // More than are kept, so that the parts with the keys stay only for the keys' sake.
         for _ in 0..if round == 1 { 6 } else { 0 } {
-            server.client.post("/v1/checkpoints", "");
+            server.client.post("/v1/checkpoints?wait_ms=300000", "");
         }
         drop(server);
         if round == 2 {
@@ -139,7 +139,7 @@ fn a_request_that_was_said_to_have_expired_never_runs_even_if_a_copy_gets_past_a
     };
     let mut server = site.serve();
     assert_eq!(send(&server, "in-a-checkpoint")["expired"], true);
-    server.client.post("/v1/checkpoints", "");
+    server.client.post("/v1/checkpoints?wait_ms=300000", "");
     assert_eq!(send(&server, "in-the-log")["expired"], true);
     drop(server);
 
@@ -231,7 +231,7 @@ fn a_ledger_starts_without_keys_that_are_lost_or_corrupt_and_says_so() {
     let has_alert = |server: &Server| server.client.get("/v1/status").contains("stored_keys_lost");
     let server = site.serve();
     let first = send(&server);
-    server.client.post("/v1/checkpoints", "");
+    server.client.post("/v1/checkpoints?wait_ms=300000", "");
     drop(server);
     let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap();
     let mut files = files.map(|entry| entry.unwrap().path());
@@ -258,7 +258,7 @@ fn keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_
     };
     let mut server = site.serve();
     let first = send(&server);
-    server.client.post("/v1/checkpoints", "");
+    server.client.post("/v1/checkpoints?wait_ms=300000", "");
     let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap();
     let mut lost = Vec::from_iter(files.map(|entry| entry.unwrap().path()));
     lost.retain(|file| file.extension().is_some_and(|it| it == "keys" || it == "results"));
@@ -277,7 +277,7 @@ fn a_retry_gets_its_answer_though_a_file_was_lost_while_the_ledger_was_down() {
     };
     let server = site.serve();
     let first = send(&server);
-    server.client.post("/v1/checkpoints", "");
+    server.client.post("/v1/checkpoints?wait_ms=300000", "");
     drop(server);
     for (folder, kind) in
         [("data/0000-4096", "results"), ("data/0000-4096", "keys"), ("parts", "json")]

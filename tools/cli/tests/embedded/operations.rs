@@ -115,7 +115,7 @@ fn another_ledger_at_a_stopped_ledgers_address_cannot_vouch_for_its_export() {
     for index in 0..20 {
         server.client.post(TRANSFERS, transfer(&format!("t{index}"), 1, 2, 1));
     }
-    server.client.post("/v1/checkpoints", "");
+    server.client.post("/v1/checkpoints?wait_ms=300000", "");
     server.client.post(TRANSFERS, transfer("last", 1, 2, 1));
     drop(server);
 
@@ -173,6 +173,34 @@ fn a_request_for_a_checkpoint_is_told_why_the_disk_takes_none() {
     assert!(status.as_u16() == 503 && answer.contains("checkpoints/data"), "{status} {answer}");
     std::fs::remove_file(obstacle).unwrap();
     eventually("the checkpoint is complete", || {
-        server.client.try_post("/v1/checkpoints", "").unwrap().0.is_success().then_some(())
+        server
+            .client
+            .try_post("/v1/checkpoints?wait_ms=100000", "")
+            .unwrap()
+            .0
+            .is_success()
+            .then_some(())
     });
+}
+
+#[test]
+fn a_request_for_a_checkpoint_waits_only_as_long_as_it_says_for_the_nodes_own_part() {
+    let site = Site::new();
+    let server = site.serve();
+    server.client.post(crate::support::TRANSFER, transfer("t", 1, 2, 1));
+    // Before it writes a part, the node looks for this marker, and opening a pipe never ends.
+    let marker = site.dir().join("checkpoints/HALTED");
+    succeeds(std::process::Command::new("mkfifo").arg(marker));
+    for (query, waited) in [("", "after 10s"), ("?wait_ms=12000", "after 12s")] {
+        eventually("the request gives up", || {
+            let path = format!("/v1/checkpoints{query}");
+            let (status, answer) = server.client.try_post(&path, "").unwrap();
+            assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{answer}");
+            answer.contains(waited).then_some(())
+        });
+    }
+    for path in ["/v1/checkpoints?wait_ms=300001", "/v1/checkpoints?wait_ms=long"] {
+        let (status, answer) = server.client.try_post(path, "").unwrap();
+        assert!(status == StatusCode::BAD_REQUEST && answer.contains("wait_ms"), "{answer}");
+    }
 }

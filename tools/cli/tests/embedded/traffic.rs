@@ -75,7 +75,9 @@ impl Traffic {
             }
             scope.spawn(|| self.repeat(|| self.read_pairs()));
             if self.takes_checkpoints {
-                scope.spawn(|| self.repeat(|| drop(self.post("/v1/checkpoints", ""))));
+                scope.spawn(|| {
+                    self.repeat(|| drop(self.post("/v1/checkpoints?wait_ms=300000", "")))
+                });
             }
             scenario()
         })

@@ -93,18 +93,20 @@ fn no_node_joins_while_another_would_look_for_it_on_the_wrong_machine() {
     cluster.takes_events();
 }
 
+/// Starts `node` with a file that has a wrong `mesh` address for the node `about`.
+fn start_mistaken(cluster: &mut Cluster, node: &str, about: &str) {
+    let file = cluster.root.path().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    let [right, wrong] = [about, "node6"].map(|name| cluster.addresses(name)[1].clone());
+    std::fs::write(&file, text.replace(&right, &wrong)).unwrap();
+    cluster.start(&[node]);
+    std::fs::write(&file, text).unwrap();
+}
+
 #[test]
 fn no_node_joins_while_it_or_a_peer_would_dial_a_wrong_mesh_address() {
     let mut cluster = Cluster::serving();
-    let file = cluster.root.path().join("ledgerline.toml");
-    let start_mistaken = |cluster: &mut Cluster, node, about| {
-        cluster.write(&LOG_SERVERS, &[0, 1, 2]);
-        let text = std::fs::read_to_string(&file).unwrap();
-        let [right, wrong] = [about, "node6"].map(|name| cluster.addresses(name)[1].clone());
-        std::fs::write(&file, text.replace(&right, &wrong)).unwrap();
-        cluster.start(&[node]);
-        std::fs::write(&file, text).unwrap();
-    };
+    cluster.write(&LOG_SERVERS, &[0, 1, 2]);
     cluster.kill(&["node0"]);
     start_mistaken(&mut cluster, "node0", "node2");
     start_mistaken(&mut cluster, "node2", "node1");
@@ -116,6 +118,22 @@ fn no_node_joins_while_it_or_a_peer_would_dial_a_wrong_mesh_address() {
         cluster.start(&[node]);
     }
     assert!(cluster.ends_well("grow"));
+    cluster.takes_events();
+}
+
+#[test]
+fn no_resize_parts_two_replicas_while_one_would_dial_a_wrong_address_for_the_other() {
+    let mut cluster = Cluster::serving();
+    cluster.kill(&["node0"]);
+    start_mistaken(&mut cluster, "node0", "node1");
+    cluster.write(&LOG_SERVERS, &[0, 1]);
+    cluster.begin("split", "layout apply");
+    cluster.until_written("split", "node0: its configuration file has `node1`");
+    cluster.takes_events();
+
+    cluster.kill(&["node0"]);
+    cluster.start(&["node0"]);
+    assert!(cluster.ends_well("split"));
     cluster.takes_events();
 }
 

@@ -20,8 +20,8 @@ impl Cluster {
         cluster
     }
 
-    fn ask_for_checkpoint(&self) -> (u16, String) {
-        let url = format!("http://{}/v1/checkpoints", self.addresses("node0")[0]);
+    fn ask_for_checkpoint(&self, query: &str) -> (u16, String) {
+        let url = format!("http://{}/v1/checkpoints{query}", self.addresses("node0")[0]);
         let answer = self.http.post(url).timeout(PATIENCE).send().unwrap();
         (answer.status().as_u16(), answer.text().unwrap())
     }
@@ -54,7 +54,9 @@ fn files_of_every_kind_can_go_missing_while_the_nodes_are_down_or_run() {
 
     cluster.lose_files_of_every_kind();
     cluster.takes_events();
-    cluster.until("a checkpoint is taken", |cluster| cluster.ask_for_checkpoint().0 == 200);
+    cluster.until("a checkpoint is taken", |cluster| {
+        cluster.ask_for_checkpoint("?wait_ms=300000").0 == 200
+    });
     NODES.iter().for_each(|node| cluster.wipe(node));
     cluster.start(&NODES);
     cluster.takes_events();
@@ -92,9 +94,11 @@ fn a_request_for_a_checkpoint_is_told_which_shard_cannot_write_its_part() {
     cluster.run("layout apply").unwrap();
     cluster.until("the request is told", |cluster| {
         cluster.takes_events();
-        let (status, text) = cluster.ask_for_checkpoint();
+        let (status, text) = cluster.ask_for_checkpoint("");
         status == 503 && text.contains("shard 1 has not written its part")
     });
     fs::remove_file(obstacle).unwrap();
-    cluster.until("a checkpoint is taken", |cluster| cluster.ask_for_checkpoint().0 == 200);
+    cluster.until("a checkpoint is taken", |cluster| {
+        cluster.ask_for_checkpoint("?wait_ms=300000").0 == 200
+    });
 }

@@ -363,3 +363,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A web page under a name without a dot could read a ledger without tokens](web-pages-under-names-without-a-dot.md)
 - [A resize was approved though its nodes could not reach each other](wrong-mesh-address-stalls-a-resize.md)
 - [A resize parted two replicas that could not reach each other](resize-parts-unlinked-replicas.md)
+- [`Harness` passed a handler that read the clock](harness-misses-a-clock.md)

@@ -22,6 +22,8 @@ use crate::{
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
 const RUNS: usize = 16;
+/// How many of a thread's events have their runs a millisecond apart. More would slow long tests.
+const SPACED_EVENTS: u32 = 200;
 /// 2030-01-01T00:00:00Z.
 const START: CalendarTime = CalendarTime(1_893_456_000_000);
 /// Events that set off so many others, while no time passes, are taken for a loop.
@@ -52,6 +54,15 @@ struct Run {
     writes: Changed,
     /// What each attempt missed and wrote, while the rows in its scopes had yet to be fetched.
     attempts: Vec<(BTreeSet<LookUp>, Changed)>,
+}
+
+/// Without this, all runs of a handler that reads the clock would see the same millisecond.
+fn let_the_clock_move() {
+    thread_local!(static LEFT: std::cell::Cell<u32> = const { std::cell::Cell::new(SPACED_EVENTS) });
+    if let Some(left) = LEFT.get().checked_sub(1) {
+        LEFT.set(left);
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// Keys and their new rows, by table and then by key.
@@ -180,6 +191,7 @@ impl Harness {
         self.declaration.serial.epoch += 1;
         self.effects.now = calendar_at(self.time);
         let run = panics::reporting(true, || self.run(id, event));
+        let_the_clock_move();
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
             panic!(
                 "two runs of one event of {stream} {difference}, so replicas would disagree. Look for \

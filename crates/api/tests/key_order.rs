@@ -206,6 +206,29 @@ fn the_harness_fails_an_event_that_writes_something_else_each_time() {
     Harness::new(application()).send("credits", [0]);
 }
 
+/// Answers with the machine's time, in milliseconds.
+#[derive(Deserialize)]
+struct ReadClock {}
+
+impl Event for ReadClock {
+    type Output = serde_json::Value;
+
+    fn declare(&self, _: &mut Keys) {}
+
+    fn apply(&self, _: &mut Transaction) -> Result<Self::Output, Rejection> {
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        Ok(json!({"time": now_ms as u64}))
+    }
+}
+
+#[test]
+#[should_panic(expected = "different results")]
+fn the_harness_fails_an_event_that_reads_the_clock_in_milliseconds() {
+    let tables = Application::builder("clock", 1).table(ACCOUNTS);
+    let application = tables.stream::<ReadClock>("reads", 1).build().unwrap();
+    Harness::new(application).send("reads", "{}");
+}
+
 /// All that replicas compare of a declaration: keys, the packed form's keys, and any rejection.
 fn declared(mentions: &[Mention]) -> impl PartialEq + use<> {
     let (event, mut declaration) = (serde_json::to_vec(mentions).unwrap(), Declaration::default());

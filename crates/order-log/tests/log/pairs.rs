@@ -75,6 +75,36 @@ async fn a_voter_that_has_missed_a_move_of_the_arbiter_makes_no_majority_with_an
     returns_after_the_others_went_on(true).await;
 }
 
+/// An expected failure. The two see just what they would if the arbiter had never moved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a committed record is gone")]
+async fn a_server_that_returns_empty_to_the_old_arbiter_forks_no_lane() {
+    let (mut cluster, load, _) = pair().await;
+    drop(load);
+    cluster.kill(0);
+    cluster.start(2);
+    append_and_read_all(&cluster, "after the move").await;
+    cluster.kill(2);
+    cluster.wipe(1);
+    // The old copy lacks the ruling by which those two went on.
+    std::fs::remove_dir_all(cluster.folder(0).with_file_name("rulings")).unwrap();
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    let records = append_and_read_all(&cluster, "after the return").await;
+    assert!(records.iter().any(|record| record == "after the move"), "a committed record is gone");
+}
+
+/// Returns lane 0's records, once they include this one.
+async fn append_and_read_all(cluster: &Cluster, last: &'static str) -> Vec<bytes::Bytes> {
+    let client = cluster.new_client();
+    client.append(0, last.into());
+    let (mut reader, mut records) = (client.read(0, 0), Vec::new());
+    while !records.iter().any(|record| record == last) {
+        let read = tokio::time::timeout(PATIENCE, reader.next()).await.unwrap().unwrap();
+        records.extend(read.records.into_iter().map(|(_, record)| record));
+    }
+    records
+}
+
 async fn returns_after_the_others_went_on(has_another_arbiter: bool) {
     let (mut cluster, load, _) = pair().await;
     if has_another_arbiter {

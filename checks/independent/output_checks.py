@@ -211,7 +211,8 @@ class Judge:
         for marker in self.found_markers:
             so_far += (own := by_epoch[marker["epoch"]])
             places = {table: [(table, number) for number in range(FEED_PARTITIONS)] for table in self.model.tables}
-            expected = {table: (sum(own[it] for it in its), [so_far[it] for it in its], 0) for table, its in places.items()}
+            interruptions = sum(epoch < marker["epoch"] for epoch in self.record.restored_after)
+            expected = {table: (sum(own[it] for it in its), [so_far[it] for it in its], interruptions) for table, its in places.items()}
             found = {it["data_collection"]: (it["event_count"], it["counts"], it["interruptions"]) for it in marker["data_collections"]}
             if (marker["status"], marker["id"], marker["event_count"], found) != ("END", str(marker["epoch"]), own.total(), expected):
                 yield f"the marker {marker} should count {expected}"
@@ -259,6 +260,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "feed", edit("cards.changes", b'"held":"', b'"held":"1')
     yield "calendar", edit("cards.changes", b'"ts_ms":1', b'"ts_ms":2')
     yield "inputs", forge("card_events.results", b"", lambda _: [])
+    yield "markers", replace(record, restored_after=(*record.restored_after, 0))
     yield "serial", replace(record, timers_are_done_by_ms=2 * record.timers_are_done_by_ms)
     yield "serial", replace(record, states=[replace(record.states[-1], epoch=record.states[-1].epoch // 2)])
     yield "serial", replace(record, pages=[(*page[:3], page[3] | {"next": not page[3]["next"]}) for page in record.pages])

@@ -57,6 +57,7 @@ class Record:
     outcomes: list[tuple[dict, dict]] = field(default_factory=list)  # An answer, and what a later look-up of its id gave.
     has_own_topics: bool = False
     feed_is_on_after: int = 0  # An epoch.
+    restored_after: tuple[int, ...] = ()  # The epochs after which a restore began another history.
     timers_are_done_by_ms: int = 0
     clock_offset_s: float = field(default_factory=lambda: time.time() - now())
     incidents: list[str] = field(default_factory=list)

@@ -138,6 +138,7 @@ def up_to(record: Record, positions: dict) -> tuple[Record, Counter]:
         seen=list(filter(has, record.seen)),
         states=[it for it in record.states if it.epoch <= epoch],
         pages=[it for it in record.pages if it[3]["epoch"] <= epoch],
+        restored_after=(*record.restored_after, epoch),
         incidents=list(record.incidents),
     )
     return kept, Counter(it for it in lost if it[1] and it[1].isascii())

@@ -324,6 +324,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A result that deserializers refuse had no header](results-that-consumers-refuse.md)
 - [Results waited though Kafka and the ledger ran](results-waited-though-kafka-ran.md)
 - [A region that returned after a failover answered again](returning-region-answers.md)
+- [A damaged `backup.json` stopped followers and restores](damaged-root-stops-a-follower.md)
+- [A fast clock at `init` stranded enqueued events](inits-clock-strands-enqueued-events.md)
+- [One lost file hid a fence from the old region](a-lost-file-hides-the-fence.md)
 - [A removed token worked for 30 s on a new Kafka connection](revoked-token-on-a-new-connection.md)
 - [A rival founder overwrote a new lane](rival-founders-overwrite-a-lane.md)
 - [Rows expired while a full order log stalled the ledger](rows-expire-in-a-stall.md)

@@ -18,4 +18,4 @@ That act's first runs failed under a lease, in 4 of 33 seeds. The lease read its
 
 **The first fix overlooked a fence** if the ledger had a lease from another backup, or `backup.json` was damaged, as an
 independent test of it, by a model, found (`returning_region_overlooks_the_fence`). Both are mended, and tested by
-`neither_another_backups_lease_nor_a_damaged_root_hides_a_fence`. A lost `fence-begun.json` still hides it.
+`neither_another_backups_lease_nor_a_damaged_root_hides_a_fence`. A lost `fence-begun.json` [hid it too](a-lost-file-hides-the-fence.md).

@@ -17,7 +17,7 @@ use crate::chunk::Cursor;
 use crate::points::PointName;
 use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
-use crate::{Backup, Damage, ROOT, Root, SPARE_ROOT, millis, now_ms, of_backup};
+use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
 
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
@@ -69,17 +69,20 @@ impl Replaced {
 /// Whether these files are a backup of this ledger that somebody has begun to fence. It usually takes
 /// one request. Unlike that of [`Backup::is_fence_begun`], its `false` proves nothing.
 pub async fn shows_fence(files: &Files, ledger: u64) -> Result<bool> {
-    match files.get(BEGUN).await {
-        Err(error) if error.is_missing() => Ok(false),
-        Err(error) => Err(error.into()),
-        Ok(_) => {
-            let root: Root = match files.read(ROOT).await {
-                Ok(root) => root,
-                Err(_) => files.read(SPARE_ROOT).await?,
-            };
-            Ok(root.ledger == ledger)
-        }
-    }
+    let has_fence = match files.list_top().await {
+        Ok(listed) => lists_fence(&listed),
+        // A node may be allowed to read the bucket, but not to list it.
+        Err(error) => match tokio::join!(files.get(BEGUN), files.get(FENCE)) {
+            (Err(_), Err(_)) => return Err(error.into()),
+            _ => true,
+        },
+    };
+    Ok(has_fence && Root::find(files).await?.is_some_and(|root| root.ledger == ledger))
+}
+
+/// Either document is enough, as the other may be lost.
+fn lists_fence(listed: &[String]) -> bool {
+    listed.iter().any(|path| path == BEGUN || path == FENCE)
 }
 
 /// A document whose existence is its whole meaning.
@@ -125,23 +128,36 @@ impl Backup {
     ///
     /// A missing file proves nothing, as a gateway without a route or a folder without its mount lacks
     /// every file. So `false` takes one listing that shows the root and no fence, and the root must
-    /// still be this backup's.
+    /// still be this backup's. Its copy stands in for a damaged root, but not for a missing one, as a
+    /// follower may have written that copy just after the mount went.
     pub async fn is_fence_begun(&self) -> Result<bool> {
-        let (listed, root) = tokio::join!(self.files.list_top(), self.files.find::<Root>(ROOT));
+        let (listed, root) = tokio::join!(self.files.list_top(), Root::find(&self.files));
         let listed = listed?;
-        let has = |name: &str| listed.iter().any(|path| path == name);
-        if has(BEGUN) || has(FENCE) {
+        if lists_fence(&listed) {
             return Ok(true);
         }
         let is_same = root.map_err(of_backup)?.as_ref() == Some(&self.root);
-        ensure!(has(ROOT) && is_same, Absent(self.url().into()));
+        ensure!(listed.iter().any(|path| path == ROOT) && is_same, Absent(self.url().into()));
         Ok(false)
     }
 
     /// Refuses a backup whose fence is half made. Its end may yet move, and its ledger yet answer.
     pub async fn check_not_half_fenced(&self) -> Result<()> {
+        if self.fence.is_some() {
+            return Ok(());
+        }
+        let is_begun = match self.is_fence_begun().await {
+            // The listing showed no fence, and the backup is there but for its root.
+            Err(error)
+                if error.is::<Absent>()
+                    && Root::find(&self.files).await?.as_ref() == Some(&self.root) =>
+            {
+                false
+            }
+            is_begun => is_begun?,
+        };
         ensure!(
-            self.fence.is_some() || !self.is_fence_begun().await?,
+            !is_begun,
             "`backup fence` has not finished on {}. Let it finish or run it again, and then repeat \
              this command",
             self.url()

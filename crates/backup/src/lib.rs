@@ -38,7 +38,7 @@ mod stretches;
 mod verify;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -63,7 +63,8 @@ pub use self::report::{Access, Report};
 pub use self::verify::Findings;
 
 const ROOT: &str = "backup.json";
-/// With this copy, a backup that has lost its root can still be fenced and restored.
+/// With this copy, a backup that has lost its root can still be fenced and restored. One whose root is
+/// damaged can be followed too.
 const SPARE_ROOT: &str = "documents/backup.copy.json";
 const SETTINGS: &str = "settings.json";
 /// Raise it in each release that stores anything here which the one before would misread.
@@ -98,6 +99,25 @@ struct Root {
     has_spares: bool,
 }
 
+impl Root {
+    /// The root in these files, or its copy if it is lost or damaged.
+    async fn find(files: &Files) -> Result<Option<Root>, CheckpointStoreError> {
+        let root = files.find(ROOT).await;
+        if root.as_ref().map_or_else(CheckpointStoreError::is_damage, Option::is_none)
+            && let spare @ Ok(Some(_)) = files.find(SPARE_ROOT).await
+        {
+            // A follower comes here every second.
+            static WARNING: Once = Once::new();
+            let root = files.locate(ROOT);
+            WARNING.call_once(|| {
+                tracing::warn!("{root} is lost or damaged; copy {SPARE_ROOT} over it")
+            });
+            return spare;
+        }
+        root
+    }
+}
+
 /// One ledger's backup. Cloning is cheap.
 #[derive(Clone)]
 pub struct Backup {
@@ -115,14 +135,7 @@ impl Backup {
         let lacking = || format!("{url} holds no backup; name what `backup follow --to` was given");
         ensure!(url.contains("://") || Path::new(url).is_dir(), lacking());
         let store = CheckpointStore::open(location)?.for_a_long_command();
-        let mut root = store.files().find(ROOT).await;
-        if root.as_ref().map_or_else(CheckpointStoreError::is_damage, Option::is_none)
-            && let spare @ Ok(Some(_)) = store.files().find(SPARE_ROOT).await
-        {
-            tracing::warn!("{ROOT} in {url} is lost or damaged; copy {SPARE_ROOT} over it");
-            root = spare;
-        }
-        let root = root.map_err(of_backup)?;
+        let root = Root::find(&store.files()).await.map_err(of_backup)?;
         let backup =
             Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)?;
         let fence = backup.files.find(fence::FENCE).await.map_err(of_backup)?;
@@ -137,9 +150,16 @@ impl Backup {
         let (store, url) = (CheckpointStore::open(location)?, &location.url);
         let files = store.files();
         // The root is read last, as a second follower may be beginning the same backup.
-        let (found, root) = (files.any().await?, files.find(ROOT).await.map_err(of_backup)?);
-        let root = match (root, found) {
+        let (found, mut root) = (files.any().await?, files.find(ROOT).await);
+        if root.as_ref().is_err_and(CheckpointStoreError::is_damage) {
+            root = Root::find(&files).await;
+        }
+        let root = match (root.map_err(of_backup)?, found) {
             (Some(root), _) => root,
+            (None, Some(_)) if files.get(SPARE_ROOT).await.is_ok() => anyhow::bail!(
+                "{url} is not empty, but has no {ROOT}. Check its mount. If it is the backup and has \
+                 lost that file, copy {SPARE_ROOT} to {ROOT}"
+            ),
             (None, Some(path)) => anyhow::bail!(
                 "{url} is not empty, and is no backup: it holds {path}. Name an empty location"
             ),

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{CalendarTime, SLOTS, TableSchema};
+use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_checkpoints::{
     CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
 };
@@ -120,7 +120,6 @@ fn copy_table(
     let missing = staged.missing(ranges)?;
     let progress = progress_bar(missing.len() as u64);
     progress.set_message(format!("copying {}", table.name()));
-    let now = CalendarTime(super::origin::now_ms());
     workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
         let (mut writer, mut checks_width) = (staged.writer(slots), table.had_partial_key_form());
         for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
@@ -133,7 +132,7 @@ fn copy_table(
                      has its earlier type and width",
                     table.name()
                 );
-                let earlier = value.and_then(|row| table.bring_forward(key, row, now));
+                let earlier = value.and_then(|row| table.bring_forward(key, row));
                 writer.push(key, earlier.as_deref().or(value))?;
             }
         }

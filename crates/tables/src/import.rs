@@ -204,10 +204,9 @@ impl<'a> TableFile<'a> {
             progress.inc(2 * self.bytes);
             return Ok(tables.add(staged, &ranges)?);
         }
-        let now = ledgerline_api::erased::CalendarTime(super::origin::now_ms());
         let mut buffers = self.scan(progress, |(buffer, rows): &mut (_, u64), row| {
             *rows += 1;
-            let earlier = self.table.bring_forward(row.key, row.value, now);
+            let earlier = self.table.bring_forward(row.key, row.value);
             spill.add(buffer, row.key, earlier.as_deref().unwrap_or(row.value))
         })?;
         // A resumed load may not read the file, so nothing is uploaded before this.

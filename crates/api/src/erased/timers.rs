@@ -171,16 +171,19 @@ impl TimerTable {
 }
 
 impl TableSchema {
-    /// If this row is an enqueued event that is due after `now`, the same one due at `now`. Only a
-    /// ledger whose clock was ahead leaves such a row. Those of one key keep their order by their names.
+    /// If this row is an enqueued event, the same one for a new ledger. It is due decades ago, so it
+    /// runs at once, and first, however far any clock was ahead.
+    ///
+    /// Times keep their order, since names order only the events of one ledger. None becomes 0, which
+    /// would be due before the ledger knows the time.
     #[inline]
-    pub fn bring_forward(&self, key: &[u8], row: &[u8], now: CalendarTime) -> Option<Vec<u8>> {
+    pub fn bring_forward(&self, key: &[u8], row: &[u8]) -> Option<Vec<u8>> {
         self.timers.as_ref()?;
-        let firing = Firing::of(key, row).filter(|firing| firing.due > now)?;
+        let firing = Firing::of(key, row)?;
         split_enqueued(firing.name())?;
         let event = str::from_utf8(firing.event).ok()?;
-        let mut earlier = Vec::new();
-        stored::append(&Row { format: FORMAT, due_ms: now.0, event }, &mut earlier)
+        let (due_ms, mut earlier) = ((firing.due.0 / 1000).max(1), Vec::new());
+        stored::append(&Row { format: FORMAT, due_ms, event }, &mut earlier)
             .expect("a row can be written to memory");
         Some(earlier)
     }

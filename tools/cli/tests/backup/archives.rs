@@ -83,11 +83,16 @@ fn a_follower_that_cannot_write_to_its_backup_keeps_no_checkpoint_from_being_col
     let (site, traffic) = (Site::new(), Traffic::new());
     let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
     let _follower = site.follow("old", "backup");
-    // Every look for the fence now fails, as with a store that is too slow.
-    fs::write(site.path("backup/backup.json"), "").unwrap();
     let failed_looks =
         || site.read("follower.log").matches("waiting for the backup's store").count();
-    eventually("it may write no more", || (failed_looks() > 6).then_some(()));
+    eventually("it may write no more", || {
+        // Every look for the fence now fails, as with a store that is too slow. Until its clearance
+        // lapses, the follower may write the copy again.
+        for root in ["backup/backup.json", "backup/documents/backup.copy.json"] {
+            fs::write(site.path(root), "").unwrap();
+        }
+        (failed_looks() > 6).then_some(())
+    });
     let save = || (traffic.send(&url, 1), traffic.checkpoint(&url));
     save();
     let pin = eventually("it pins one", || files_in(&site.path("old/checkpoints/pins")).pop());

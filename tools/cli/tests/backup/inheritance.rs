@@ -13,6 +13,17 @@ pub fn write_file(site: &Site, ledger: &str, sections: &str) {
     fs::write(site.path(ledger).join("ledgerline.toml"), text).unwrap();
 }
 
+/// Its embedded ledger `old` was killed, and the last checkpoint has a request that may still be retried.
+pub fn site_with_a_lost_ledger() -> Site {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 1);
+    traffic.checkpoint(&site.url("old"));
+    drop(old);
+    site
+}
+
 #[test]
 fn a_restore_into_an_empty_folder_keeps_the_topics_headers_dead_letters_and_feeds() {
     let (site, traffic) = (Site::new(), Traffic::new());
@@ -47,12 +58,7 @@ fn neither_a_balance_nor_a_change_of_lanes_with_an_outdated_file_turns_a_feed_of
 
 #[test]
 fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
-    let (site, traffic) = (Site::new(), Traffic::new());
-    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
-    let old = site.serve("old", "--from tables");
-    traffic.send(&site.url("old"), 1);
-    traffic.checkpoint(&site.url("old"));
-    drop(old);
+    let site = site_with_a_lost_ledger();
     let export =
         "snapshot export --config old/ledgerline.toml --accept-missing-events --out export";
     site.succeeds(export);

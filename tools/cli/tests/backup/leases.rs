@@ -106,3 +106,26 @@ fn an_idle_ledger_whose_lease_has_lapsed_does_not_say_that_an_output_has_no_more
     await_lapse(&traffic, &url);
     assert!(page()["records"].is_null());
 }
+
+/// An expected failure: see the known issues.
+#[test]
+#[should_panic(expected = "the copy has renewed the lease")]
+fn a_copy_of_a_backups_last_state_renews_no_lease() {
+    let (site, traffic, config) = (Site::new(), Traffic::new(), "old/ledgerline.toml");
+    let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
+    let follower = leasing_follower(&site, config);
+    await_lease(&site);
+    site.await_epoch("backup", traffic.send(&url, 1));
+    drop(follower);
+    site.rename("backup", "original");
+    site.copy("original", "backup");
+    await_lapse(&traffic, &url);
+
+    fs::remove_file(site.path("follower.log")).unwrap();
+    let _follower = leasing_follower(&site, config);
+    eventually("it objects", || {
+        let status = traffic.get(&format!("{url}/v1/status"));
+        assert!(status.contains(NO_LEASE), "the copy has renewed the lease");
+        site.read("follower.log").find("does not show the backup")
+    });
+}

@@ -4,7 +4,7 @@ use rdkafka::consumer::{CommitMode, Consumer};
 use rdkafka::producer::{BaseRecord, Producer};
 use rdkafka::{Offset, TopicPartitionList};
 
-use crate::inheritance::write_file;
+use crate::inheritance::{site_with_a_lost_ledger, write_file};
 use crate::regions::Region;
 use crate::site::{FENCE, PATIENCE, Site, assert_holds, eventually, json};
 use crate::topics::{RESULTS, at, consume, consumer, last_epoch, produce, producer};
@@ -41,6 +41,21 @@ fn a_group_is_behind_in_a_partition_for_which_it_has_committed_nothing() {
     site.serve("new", "--from export").stop();
 }
 
+/// An expected failure: see the known issues.
+#[test]
+#[should_panic(expected = "the unread records stay behind")]
+fn starting_over_notices_the_unread_records_of_a_reader_that_commits_no_offsets() {
+    let site = Site::new();
+    let (old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
+    let producer = producer(&brokers);
+    produce(&producer, 0..1);
+    consume(&brokers, RESULTS, 1);
+    produce(&producer, 1..3);
+    drop((producer, old));
+    let said = site.succeeds(END);
+    assert!(said.contains("unread records"), "the unread records stay behind: {said}");
+}
+
 #[test]
 fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_with_a_flag() {
     let site = Site::new();
@@ -66,12 +81,7 @@ fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_wit
 
 #[test]
 fn a_cluster_that_copies_the_store_of_a_lost_embedded_ledger_waits_out_its_retries() {
-    let (site, traffic) = (Site::new(), Traffic::new());
-    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
-    let old = site.serve("old", "--from tables");
-    traffic.send(&site.url("old"), 1);
-    traffic.checkpoint(&site.url("old"));
-    drop(old);
+    let site = site_with_a_lost_ledger();
     let _new = Region::new(&site, "new", site.next_ports());
     std::fs::write(site.path("new.toml"), site.read("new.toml").replace("= 3600", "= 1")).unwrap();
     let init = "init --config new.toml --from-store old/checkpoints --accept-missing-events";

@@ -118,3 +118,38 @@ fn a_copy_does_not_pass_for_the_takeover_that_was_interrupted_in_its_store() {
     site.copy("heir/checkpoints/backups/heir.json", "copy/checkpoints/backups");
     site.refuses_to_serve("copy", "--from-backup backup", "is not empty");
 }
+
+#[test]
+fn a_backup_without_a_fence_is_restored_though_its_root_is_damaged_or_lost() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let running = backed_up(&site);
+    let epoch = back_up_a_checkpoint(&site, &traffic);
+    drop(running);
+    let restore = |ledger| {
+        let _restored = site.serve(ledger, "--from-backup backup");
+        traffic.retry_all(&site.url(ledger), epoch);
+    };
+    flip_a_bit(&site.path("backup/backup.json"));
+    restore("damaged");
+    fs::remove_file(site.path("backup/backup.json")).unwrap();
+    restore("lost");
+}
+
+#[test]
+fn a_follower_goes_on_with_a_damaged_root_and_says_how_to_put_a_lost_one_back() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let (_ledger, follower) = backed_up(&site);
+    follower.stop();
+    flip_a_bit(&site.path("backup/backup.json"));
+    let mut follower = site.start_follower("old", "--to backup");
+    let last = traffic.send(&site.url("old"), 3);
+    eventually("the backup has those events", || {
+        assert_eq!(follower.0.try_wait().unwrap(), None);
+        site.spans("backup").pop().filter(|span| span.contains(&last))
+    });
+    drop(follower);
+
+    fs::remove_file(site.path("backup/backup.json")).unwrap();
+    let follow = "backup follow --config old/ledgerline.toml --to backup";
+    site.refuses(follow, "copy documents/backup.copy.json");
+}

@@ -70,3 +70,16 @@ fn the_fence_of_another_ledgers_backup_in_the_same_place_stops_nothing() {
     site.succeeds(FENCE);
     site.serve("old", "").stop();
 }
+
+#[test]
+fn either_file_of_a_fence_stops_a_ledger_that_returns() {
+    for lost in ["backup/fence-begun.json", "backup/fence.json"] {
+        let (site, traffic) = (Site::new(), Traffic::new());
+        drop((site.serve("old", "--from tables"), known_follower(&site, &traffic, "--to backup")));
+        site.succeeds(FENCE);
+        fs::remove_file(site.path(lost)).unwrap();
+        let mut ledger = site.start("again", "serve --dir old");
+        assert!(!eventually("it exits", || ledger.0.try_wait().unwrap()).success());
+        assert_holds(&site.read("again.log"), REPLACED);
+    }
+}

@@ -179,7 +179,7 @@ fn a_node_with_idle_clients_begins_no_epoch_before_a_lane_that_resumed_is_checke
     eventually("the lane has resumed", || cluster.deposition(last) != before);
     // It hears no peer, and from now on has a client for whose sake it doubts its links.
     let _client = idle_client(&port.unwrap());
-    std::thread::sleep(Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(4));
     cluster.launch(&[witness]);
     eventually("all have stopped", || nodes.iter().all(|node| cluster.process(node).is_none()));
 

@@ -324,6 +324,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A result that deserializers refuse had no header](results-that-consumers-refuse.md)
 - [Results waited though Kafka and the ledger ran](results-waited-though-kafka-ran.md)
 - [A region that returned after a failover answered again](returning-region-answers.md)
+- [A restore without a replay did not check how columns are stored](restore-skips-the-stored-forms.md)
+- [A rehearsal's copy passed for that of the ledger's end](rehearsed-copy-passes-for-the-end.md)
+- [Starting over overlooked a group that read a source](group-on-a-source-is-overlooked.md)
 - [A damaged `backup.json` stopped followers and restores](damaged-root-stops-a-follower.md)
 - [A fast clock at `init` stranded enqueued events](inits-clock-strands-enqueued-events.md)
 - [One lost file hid a fence from the old region](a-lost-file-hides-the-fence.md)

@@ -17,23 +17,30 @@ impl CheckpointStore {
         &self,
         manifest: &Manifest,
     ) -> Result<BTreeMap<Partition, Range<u64>>> {
+        let outputs = self.kept_offsets(manifest).await?.into_iter().filter_map(|(id, offsets)| {
+            let is_output = |&partition: &Partition| PartitionId::of_output(partition) == Some(id);
+            Some((id.partition().filter(is_output)?, offsets))
+        });
+        Ok(outputs.collect())
+    }
+
+    /// As [`Self::kept_records`], and those of the sources too.
+    async fn kept_offsets(&self, manifest: &Manifest) -> Result<BTreeMap<PartitionId, Range<u64>>> {
         let mut kept = BTreeMap::new();
         for shard in manifest.layout.all_shards() {
             for catalog in self.catalogs_at(manifest, shard).await? {
                 let (id, offsets) = (catalog.partition(), catalog.offsets());
-                let output = id.partition().filter(|&partition| {
-                    PartitionId::of_output(partition) == Some(id)
-                        && partition.output_id() != Some(OutputId::MARKERS)
-                        && !offsets.is_empty()
-                });
-                kept.extend(output.map(|partition| (partition, offsets)));
+                let output = id.partition().and_then(|partition| partition.output_id());
+                if output != Some(OutputId::MARKERS) && !offsets.is_empty() {
+                    kept.insert(id, offsets);
+                }
             }
         }
         Ok(kept)
     }
 
-    /// A consumer group that has committed offsets in a topic, but not past all of its
-    /// [kept records](Self::kept_records).
+    /// A consumer group that has committed offsets in a source or an output, but not past all of the
+    /// records that it keeps.
     pub async fn group_behind(&self, manifest: &Manifest) -> Result<Option<String>> {
         let commits = manifest.checkpoint.lanes[0].consumer_groups.offsets();
         let commits = BTreeMap::from_iter(commits.map(|(group, id, offset)| ((group, id), offset)));
@@ -41,8 +48,7 @@ impl CheckpointStore {
             return Ok(None);
         }
         let readers = BTreeSet::from_iter(commits.keys().map(|(group, id)| (*group, id.topic)));
-        Ok(self.kept_records(manifest).await?.into_iter().find_map(|(partition, offsets)| {
-            let id = PartitionId::of_output(partition)?;
+        Ok(self.kept_offsets(manifest).await?.into_iter().find_map(|(id, offsets)| {
             let (group, _) = readers.iter().find(|&&(group, topic)| {
                 topic == id.topic && commits.get(&(group, id)) < Some(&offsets.end.cast_signed())
             })?;

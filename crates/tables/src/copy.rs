@@ -59,8 +59,10 @@ pub fn checkpoint_to_copy(source: &CheckpointStore, epoch: Option<Epoch>) -> Res
 
 /// What [`copy_checkpoint`] makes the [`StartingTables::digest`] of a copy of this ledger. It leaves
 /// out the epoch, since the newest moves on.
-pub fn digest_of_copy(original: &Identity) -> u64 {
-    original.ledger
+///
+/// It does say whether the copy is of the ledger's end. Copies by earlier releases all pass for that.
+pub fn digest_of_copy(original: &Identity, is_final: bool) -> u64 {
+    if is_final { original.ledger } else { !original.ledger }
 }
 
 fn copy_once(
@@ -84,7 +86,7 @@ fn copy_once(
     let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
-    tables.digest = digest_of_copy(&old);
+    tables.digest = digest_of_copy(&old, old.configuration.has_ended);
     for table in application.tables().iter().filter(|table| !rebuilt.contains(&table.id())) {
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
         let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;

@@ -269,18 +269,23 @@ impl Init {
         config: &Config,
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
+        let loaded = checkpoint_store.starting_digest().await?;
         let given = match (&self.from, &self.from_store) {
             (Some(folder), _) => {
                 let (application, folder) = (application.clone(), folder.clone());
                 spawn_blocking(move || tables::digest_of_tables(&application, &folder)).await?.ok()
             }
             (_, Some(named)) => match open_store(named, &config.checkpoints) {
-                Ok(old) => old.identity_in(0).await.ok().as_ref().map(tables::digest_of_copy),
+                Ok(old) => old.current_identity().await.ok().map(|old| {
+                    // A rehearsal's copy lacks the events that came between it and the ledger's end.
+                    let may_be_earlier = self.accept_missing_events || !old.configuration.has_ended;
+                    let is_earlier = loaded == Some(tables::digest_of_copy(&old, false));
+                    tables::digest_of_copy(&old, !(is_earlier && may_be_earlier))
+                }),
                 Err(_) => None,
             },
             (None, None) => return Ok(()),
         };
-        let loaded = checkpoint_store.starting_digest().await?;
         ensure!(
             loaded
                 .is_none_or(|it| it != StartingTables::NOTHING_LOADED && given.unwrap_or(it) == it),

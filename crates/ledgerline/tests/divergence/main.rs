@@ -126,6 +126,7 @@ fn main() -> ExitCode {
     println!("test timers fire in order ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
+    upgrades::an_older_ledger_is_not_restored_in_another_form();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
     upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
     upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged(

@@ -6,15 +6,17 @@ use std::process::{Command, exit};
 
 use ledgerline::reconfiguration::activate_version;
 use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
+use ledgerline_backup::Backup;
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
-use ledgerline_config::Config;
+use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_local::Reaper;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::builds::{build, is_build, restart_as};
-use crate::replay::Embedded;
+use crate::replay::{Embedded, wait_until};
 
 const FIRST: &str = "hosts-first";
 const RETYPED: &str = "hosts-retyped";
@@ -150,6 +152,36 @@ pub fn an_older_ledger_refuses_another_form_once_it_has_run() {
     // It must be refused before it has had the node end the ledger.
     assert_export_is_refused(&site, "--final");
     site.restart().unwrap();
+    assert!(swap(&site, "b").contains("0.1.2.3"));
+}
+
+pub fn an_older_ledger_is_not_restored_in_another_form() {
+    let mut site = older_ledger();
+    site.restart_with(&[UNCHANGED]).unwrap();
+    let (backup, reaper) = (site.path("backup"), Reaper::start().unwrap());
+    let mut follow = Command::new(&site.binary);
+    follow.args(["backup", "follow", "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    reaper.adopt(follow.arg("--to").arg(&backup));
+    let (mut follower, mut first_epoch) = (follow.spawn().unwrap(), None);
+    let location = CheckpointsConfig { url: backup.display().to_string(), ..Default::default() };
+    let runtime = Runtime::new().unwrap();
+    wait_until("the backup has a moment", || {
+        let spans = runtime.block_on(async { Backup::open(&location).await?.spans().await });
+        first_epoch =
+            spans.ok().and_then(|spans| Some(spans.first()?.epochs.start().0.to_string()));
+        first_epoch.is_some()
+    });
+    _ = (follower.kill(), follower.wait());
+    site.kill();
+    fs::remove_dir_all(site.path("ledger")).unwrap();
+
+    // That moment is a checkpoint, so no replica starts for a replay.
+    let moment = ["--from-backup", backup.to_str().unwrap(), "--epoch", &first_epoch.unwrap()];
+    site.binary = build(&site.path(""), RETYPED);
+    let refusal = site.restart_with(&moment).unwrap_err();
+    assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    site.binary = build(&site.path(""), FIRST);
+    site.restart_with(&moment).unwrap();
     assert!(swap(&site, "b").contains("0.1.2.3"));
 }
 

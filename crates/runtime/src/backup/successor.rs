@@ -31,6 +31,7 @@ impl Restore {
         self.backup.check_not_half_fenced().await?;
         let old = self.identity().await?;
         let version = old.version_in(&self.application)?;
+        self.store().check_forms(&old, version).await?;
         let derivation = Derivation::Restore(&old.layout);
         let layout = derive_layout(config, (&self.application, version), derivation).await?;
         ensure!(

@@ -14,5 +14,6 @@ mod repairs;
 mod returns;
 mod settings;
 mod site;
+mod start_overs;
 mod topics;
 mod traffic;

@@ -41,6 +41,18 @@ fn a_group_is_behind_in_a_partition_for_which_it_has_committed_nothing() {
     site.serve("new", "--from export").stop();
 }
 
+#[test]
+fn a_ledger_does_not_end_while_a_group_has_unread_events_of_a_source() {
+    let site = Site::new();
+    let (_old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
+    produce(&producer(&brokers), 0..3);
+    commit(&brokers, &at("transfers", Offset::Offset(1)));
+    site.refuses(END, "`readers` has unread records");
+
+    commit(&brokers, &at("transfers", Offset::Offset(3)));
+    assert!(!site.succeeds(END).contains("unread"));
+}
+
 /// An expected failure: see the known issues.
 #[test]
 #[should_panic(expected = "the unread records stay behind")]

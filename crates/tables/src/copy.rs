@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{CalendarTime, SLOTS, TableSchema};
+use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_checkpoints::{
     CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
 };
@@ -59,8 +59,10 @@ pub fn checkpoint_to_copy(source: &CheckpointStore, epoch: Option<Epoch>) -> Res
 
 /// What [`copy_checkpoint`] makes the [`StartingTables::digest`] of a copy of this ledger. It leaves
 /// out the epoch, since the newest moves on.
-pub fn digest_of_copy(original: &Identity) -> u64 {
-    original.ledger
+///
+/// It does say whether the copy is of the ledger's end. Copies by earlier releases all pass for that.
+pub fn digest_of_copy(original: &Identity, is_final: bool) -> u64 {
+    if is_final { original.ledger } else { !original.ledger }
 }
 
 fn copy_once(
@@ -84,7 +86,7 @@ fn copy_once(
     let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
-    tables.digest = digest_of_copy(&old);
+    tables.digest = digest_of_copy(&old, old.configuration.has_ended);
     for table in application.tables().iter().filter(|table| !rebuilt.contains(&table.id())) {
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
         let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
@@ -120,7 +122,6 @@ fn copy_table(
     let missing = staged.missing(ranges)?;
     let progress = progress_bar(missing.len() as u64);
     progress.set_message(format!("copying {}", table.name()));
-    let now = CalendarTime(super::origin::now_ms());
     workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
         let (mut writer, mut checks_width) = (staged.writer(slots), table.had_partial_key_form());
         for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
@@ -133,7 +134,7 @@ fn copy_table(
                      has its earlier type and width",
                     table.name()
                 );
-                let earlier = value.and_then(|row| table.bring_forward(key, row, now));
+                let earlier = value.and_then(|row| table.bring_forward(key, row));
                 writer.push(key, earlier.as_deref().or(value))?;
             }
         }

@@ -16,6 +16,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
 - [weakened-promises](weakened-promises.md): the exceptions, contradictions and dropped promises of 0.2.0, and what came of each.
+- What came of each lead without a script: [backups](leads/backups.md), [clients](leads/clients.md), [values](leads/values.md), [deploys](leads/deploys.md) and [loosened checks](leads/checks.md).
 - [not-promised](not-promised.md): every entry of "What is not promised": which were fixed, which take malice, and which cannot be fixed.
 
 ## Running epochs fast

@@ -279,6 +279,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
+- [One slow listing paused a short retention for minutes](one-slow-listing-pauses-the-retention.md)
 - [An idle ledger asked its store more after each resize](resized-idle-ledger-lists-every-folder.md)
 - [The remains of an interrupted restore made retention delete new records](interrupted-restore-wipes-new-records.md)
 - [A double in a JSON event could be off in its last bit](json-doubles-miss-their-last-bit.md)

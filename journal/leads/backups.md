@@ -26,7 +26,7 @@
 | A restore into an empty folder gets the default idempotency window. | [Fixed earlier](../bugs/a-restore-forgets-the-retention.md). |
 | `zones replace` probes stale addresses. | Not begun. |
 | A restart resets the count for `posted_backlog_events`. | Not begun. |
-| One slow listing pauses the retention for up to an hour. | Not a bug: it only keeps records for that much longer. |
+| One slow listing pauses the retention for up to an hour. | [Fixed](../bugs/one-slow-listing-pauses-the-retention.md) for a retention of under an hour. A longer one is hardly affected. |
 | A lost index segment stops the retention. | Not begun. By the code it warns, and keeps the records. |
 | An idle ledger deletes no records past their retention. | Not begun. It now takes a turn every ten minutes, but only a checkpoint moves the cut, so the records stay. |
 | Two copies that are restored in the same second share a leader epoch. | [Impossible](../bugs/small-holes-in-failing-over.md) while a restore only reads the backup. It has no expected failure, since one would depend on timing. |

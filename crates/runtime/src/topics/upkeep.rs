@@ -121,12 +121,32 @@ async fn retain(store: CheckpointStore, logs: Arc<Logs>, mut turns: Adoptions) {
         }
         let turn = async {
             let settings = store.settings().await?.and_then(SettingsRecord::for_deleting);
-            store.retain_topics(TopicRetention::of(settings)).await
+            let retention = TopicRetention::of(settings);
+            store.retain_topics(retention).await.map(|()| retention)
         };
         let began = Instant::now();
         match turn.await {
-            Ok(()) => sleep(LONGEST_REST.min(began.elapsed() * REST_PER_LISTING)).await,
+            Ok(retention) => sleep(rest_after(began.elapsed(), retention)).await,
             Err(error) => tracing::warn!("old records of topics are kept for longer: {error}"),
         }
+    }
+}
+
+/// One slow turn must not keep records for many times their retention.
+fn rest_after(turn: Duration, retention: TopicRetention) -> Duration {
+    (turn * REST_PER_LISTING).min(LONGEST_REST).min(retention.age)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_turn_pauses_the_retention_for_no_longer_than_that_is() {
+        let rest_s = |age_s| {
+            let retention = TopicRetention { age: Duration::from_secs(age_s), bytes: u64::MAX };
+            rest_after(Duration::from_secs(2), retention).as_secs()
+        };
+        assert_eq!([rest_s(5), rest_s(604_800)], [5, 400]);
     }
 }

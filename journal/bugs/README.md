@@ -345,6 +345,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink emptied a user's table, and ended at a user's index](sink-empties-a-users-table.md)
 - [The sink ended when rows traded a value that a foreign key refers to](sink-ends-at-a-foreign-key.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
+- [A slow link froze the sink](slow-link-freezes-the-sink.md)
 - [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)
 - [A slow backup store stopped the ledger's garbage collection](slow-backup-stops-collection.md)
 - [On a slow ledger, `layout apply` ran round after round](slow-ledger-runs-every-round.md)

@@ -23,7 +23,7 @@ use super::failures::{MustLoad, Passing};
 
 const WAIT_MS: u64 = 1000;
 const PAGE_RECORDS: u64 = 10_000;
-/// A node that takes this long is left for the next.
+/// A node that is silent for this long is left for the next. A page that keeps coming may take longer.
 const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// After so many failures the nodes are looked up again, as a reconfiguration may have replaced them.
@@ -269,7 +269,7 @@ impl Feed {
             return Ok((client.clone(), false));
         }
         let client = config.security.client(Role::Read)?.default_headers(addressed_to(self.ledger));
-        Ok((kept.insert(client.timeout(NODE_PATIENCE).build()?).clone(), true))
+        Ok((kept.insert(client.read_timeout(NODE_PATIENCE).build()?).clone(), true))
     }
 }
 

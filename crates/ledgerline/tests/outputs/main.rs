@@ -7,6 +7,7 @@ mod application;
 mod histories;
 mod sink;
 mod site;
+mod slow_link;
 
 use std::collections::BTreeMap;
 use std::process::{Command, ExitCode};
@@ -36,6 +37,7 @@ const WAVES: [&[Test]; 2] = [
         ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
         ("native_outputs_and_their_copy_outlast_kills", Some(0), outlast_kills),
         ("kafka_outputs_and_their_copy_outlast_kills", Some(1), outlast_kills),
+        ("the_sink_hears_a_slow_answer_out", None, slow_link::hear_a_slow_answer_out),
     ],
     &[
         (

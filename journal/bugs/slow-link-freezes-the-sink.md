@@ -12,4 +12,4 @@ timed out together, and began again at the same size.
 
 **What it costs.** The sink stays with a node that answers slowly but steadily, even if another would be faster.
 
-**The test.** `the_sink_hears_a_slow_answer_out`.
+**The test.** `the_sink_hears_a_slow_answer_out`, which failed without the fix. With it, the script copied everything in 72 s.

@@ -1,13 +1,15 @@
-# A backlog on a slow link froze the sink
+# A slow link froze the sink
 
-**Found by** an independent test of the sink, by a model. Script: `slow_link_freezes_the_sink`.
+**Who found it.** An independent test of the connectors, by a model.
 
-**How it showed.** With 40,000 transfers to copy at 5 Mbit/s, the sink committed nothing for 90 s, though its link was full.
+**How it showed.** With a backlog of 40,000 transfers and a link of 5 Mbit/s, the sink committed nothing in 90 s, though the
+link carried 55 MiB (`slow_link_freezes_the_sink`).
 
-**Cause.** It reads all partitions at once, and gave each whole request 5 s. They timed out together, and began again.
+**The cause.** The sink reads all partitions at once, and gave each request 5 s in all. The pages shared the link, so they
+timed out together, and began again at the same size.
 
-**Fix.** It leaves a node only after 5 s of silence. The script's backlog was then copied in 72 s, in one run.
+**The fix.** The 5 s now limit a node's silence, before the answer and within it.
 
-**Cost.** A node that answers at a trickle is no longer left for another.
+**What it costs.** The sink stays with a node that answers slowly but steadily, even if another would be faster.
 
-**Test.** Only that script.
+**The test.** `the_sink_hears_a_slow_answer_out`, which failed without the fix. With it, the script copied everything in 72 s.

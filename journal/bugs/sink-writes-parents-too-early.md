@@ -12,3 +12,13 @@ A `RESTRICT` key is checked at once even so, which is a known issue.
 **Cost.** Queries of that table wait for such a commit.
 
 **Test.** A step of `the_sink_honours_foreign_keys_in_a_trade`, which was seen to fail.
+
+**A bug of this fix.** An independent test of it, by a model, found that a plain key may be all that stops a false
+cascade (`cascade_wipes_the_users_column`). With that key deferred, a live row was deleted and written anew, without the
+user's column. So a key is not deferred if its parent is the child of a key with an action, and the sink ends as before.
+`the_sink_honours_foreign_keys_in_a_trade` demands that, and was not run without it.
+
+**What is left.** The same test found three more, which are known issues. `Rows::write` deletes parents before their
+children have moved, so a cascade takes rows that the ledger keeps. A dropped key's cascade runs only after all tables, so
+another key can fail first; that is new, but rarer than the stop which dropping the key cures. And `Progress` forgets the
+width of a table that has left the feed, so its columns are not checked for a clash.

@@ -8,11 +8,15 @@ use super::indexes::alter;
 use super::statements::Statements;
 
 /// How to alter the key `$3` of the table `$1.$2`, if that is one of `$4` and the key is not deferrable.
+///
+/// A key stays as it is if another's action can change its parent. It may be stopping a false cascade.
 const ALTERING: &str =
     "SELECT format('ALTER TABLE %s ALTER CONSTRAINT %I', conrelid::regclass, conname)
-    FROM pg_catalog.pg_constraint
+    FROM pg_catalog.pg_constraint AS key
     WHERE conrelid = to_regclass(format('%I.%I', $1::text, $2::text)) AND conname::text = $3
-        AND conrelid = ANY ($4::text[]::regclass[]) AND NOT condeferrable";
+        AND conrelid = ANY ($4::text[]::regclass[]) AND NOT condeferrable
+        AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint AS acting WHERE acting.conrelid = key.confrelid
+            AND (acting.confdeltype IN ('c', 'n', 'd') OR acting.confupdtype IN ('c', 'n', 'd')))";
 
 /// It holds the beginning of a statement that alters the key.
 pub(super) struct DeferredKey(String);

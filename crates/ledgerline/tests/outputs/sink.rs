@@ -175,6 +175,11 @@ pub fn honour_foreign_keys_in_a_trade(site: &Site) {
     let add = "ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)";
     site.sql(&format!("ALTER TABLE bank.excluded {add}, {add} DEFERRABLE")).unwrap();
     pay(site, 5, json!({ "from": ACCOUNTS - 1, "to": 2, "amount": 50 }));
+    // None is put off while it might be holding up a cascade.
+    let cascade = "cascades FOREIGN KEY (id) REFERENCES bank.accounts ON DELETE CASCADE";
+    site.sql(&format!("ALTER TABLE bank.accounts ADD CONSTRAINT {cascade}")).unwrap();
+    assert!(site.run(&site.sink()).unwrap_err().contains("violates foreign key constraint"));
+    site.sql("ALTER TABLE bank.accounts DROP CONSTRAINT cascades").unwrap();
     tags_after_a_run();
     assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE condeferrable").unwrap(), "2");
 

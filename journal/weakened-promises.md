@@ -36,7 +36,7 @@ given. That is reasoning unless it links to an attempt. *Open* means that a fix 
 | Restoring any moment | The guide says at its top that there are exceptions. Both moments are open. |
 | Whether a restore writes; waiting for the follower | The guide names the takeover and the lease. Without those, two ledgers could answer. |
 | A slow Kafka and HTTP | Only events from source topics wait, and the runbook says so. |
-| What rejects an event | See [the leads about values](leads/values.md). A registry's denial [stays](what-cannot-be-told-apart.md). The limit of 64 new ids in a batch is open. |
+| What rejects an event | See [the leads about values](leads/values.md). A registry's denial [stays](what-cannot-be-told-apart.md). The limit of 64 new ids in a batch [rejects nothing now](bugs/many-schemas-reject-events.md). |
 | The registry at a restart | A replay needs none. The guide says when an id counts as new. |
 | Whether a result can change | The guarantees name `results accept-changes` and the failover. |
 | What the runbooks' states can lose | They name the checkpoint store too. |

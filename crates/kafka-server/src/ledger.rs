@@ -100,7 +100,7 @@ pub struct ProducedBatch {
     pub newest_timestamp_ms: i64,
     /// About its size once it is decompressed.
     pub expanded_bytes: u64,
-    /// The first distinct schema ids that its records begin with.
+    /// The distinct schema ids that its records begin with. Some of stray records may be missing.
     pub schema_ids: Vec<u32>,
     /// Whether it was sent with `acks=0`, so that its client would never send it again.
     pub is_sent_once: bool,

@@ -4,6 +4,7 @@
 //! remembers the schemas among those. It forgets that an id was missing, since ids are given out in
 //! turn, and a stranger may have used the next one early.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_api::erased::StreamId;
@@ -16,6 +17,12 @@ use crate::{Layout, StreamTopic};
 /// A lane forgets its oldest schemas beyond these bounds, and looks them up again if it must.
 const MOST_KEPT: usize = 256;
 const MOST_KEPT_BYTES: usize = 256 << 10;
+
+/// A producer's batch is never split, so it may bring only so many schemas into the order log. The
+/// largest take half of a record of that log.
+pub const MOST_PRODUCED_IDS: usize = 256;
+/// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
+pub const LIKELY_IDS: Range<u32> = 1..1 << 24;
 
 /// An id's schema, or the `detail` with which its events are malformed.
 pub type Resolution = Result<Schema, String>;

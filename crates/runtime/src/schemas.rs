@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use ledgerline_config::SchemaRegistryConfig;
 use ledgerline_engine::Input;
 use ledgerline_protocol::LaneId;
+use ledgerline_protocol::schemas::LIKELY_IDS;
 use ledgerline_registry::{Found, Registry};
 use ledgerline_support::{Alert, Inputs};
 use parking_lot::Mutex;
@@ -29,8 +30,6 @@ const DENIAL: Duration = Duration::from_secs(90);
 const MOST_DENIED: usize = 4096;
 const DENIAL_LASTS: Duration = Duration::from_secs(600);
 const AFTER_DENIAL: Duration = Duration::from_secs(1);
-/// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
-const LIKELY_IDS: std::ops::Range<u32> = 1..1 << 24;
 
 pub(crate) struct SchemaFinder(Arc<Shared>);
 

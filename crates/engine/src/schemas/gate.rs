@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::schemas::{LaneSchemas, Resolution, stored};
+use ledgerline_protocol::schemas::{LaneSchemas, MOST_PRODUCED_IDS, Resolution, Schema, stored};
 use ledgerline_protocol::{LaneId, LaneState};
 
 use crate::Output;
@@ -18,10 +18,11 @@ const REGISTRY_LAG: Duration = Duration::from_secs(1);
 /// A batch takes no event with a new id once it carries this much.
 const CARRIED_BYTES: usize = 256 << 10;
 /// All answers are forgotten when they take this much. Those that still matter are asked for again.
-const ANSWER_BYTES: usize = 4 << 20;
+/// All that one produced batch needs must fit, or it would wait for ever.
+const ANSWER_BYTES: usize = 2 * MOST_PRODUCED_IDS * Schema::MOST_BYTES;
 const OVERHEAD_BYTES: usize = 128;
 /// With this many look-ups open, only a source partition's first event gets another.
-const MOST_OPEN: usize = 256;
+const MOST_OPEN: usize = 4 * MOST_PRODUCED_IDS;
 
 #[derive(Default)]
 pub(crate) struct SchemaGate {
@@ -128,8 +129,6 @@ impl SchemaGate {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_formats::Schema;
-
     use super::*;
 
     #[test]

@@ -1,6 +1,6 @@
 //! Produced batches whose schema the registry has yet to give.
 
-use ledgerline_formats::{Format, Schema};
+use ledgerline_formats::{Format, Schema, avro};
 use ledgerline_protocol::topics::Produced;
 use ledgerline_protocol::{Message, Pedigree, StreamRoute, Ticket};
 
@@ -94,4 +94,20 @@ fn a_replica_that_has_the_schema_takes_the_lane_from_one_that_puts_batches_off()
         assert_eq!(appended(&mut bench, 1).is_empty(), number == 0);
         give_schema(&mut bench);
     }
+}
+
+#[test]
+fn a_batch_with_256_of_the_largest_schemas_is_logged_with_them_all() {
+    let types = vec![avro::Type::Enum(vec!["x".repeat(Schema::MOST_BYTES - 16)])];
+    let schema = Schema::new(Format::Avro(avro::Schema { types, root: 0 })).unwrap();
+    let (mut bench, schema_ids) = (bench(0), Vec::from_iter(1..=256));
+    let copy = Produced { schema_ids: schema_ids.clone(), is_sent_once: true, ..of_new_schema(0) };
+    bench.give(Input::Produce(vec![copy]));
+    assert!(appended(&mut bench, 1).iter().all(|batch| batch.produced().is_empty()));
+    for id in schema_ids {
+        let resolution = Ok(schema.clone());
+        bench.replica.handle(Input::Schema { lane: LANE, id, resolution }, bench.now);
+    }
+    let batch = appended(&mut bench, 5).pop().expect("the batch is logged");
+    assert_eq!((batch.produced().len(), batch.schemas.len()), (1, 256));
 }

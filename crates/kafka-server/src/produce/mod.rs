@@ -8,6 +8,7 @@
 //! it again when the stall ends. If a batch is logged all the same, its partition refuses the repeat.
 
 mod flows;
+mod schema_ids;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -26,13 +27,13 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Batch, Produced, Record, Refusal, Scratch};
-use ledgerline_protocol::schemas::schema_id;
 use ledgerline_protocol::topics::{PartitionId, Sampler, Stamp, Verdict};
 
 pub(crate) use self::flows::{Flows, Numbering};
+use self::schema_ids::SchemaIds;
 use crate::connection::Asker;
 use crate::wire::{Call, code, millis, text};
-use crate::{Close, Cluster, ProducedBatch, Reply, Response, Room};
+use crate::{Close, Cluster, ProducedBatch, Reply, Response, Room, Topic};
 
 /// Every client gives up at once on this error.
 pub(crate) const NO_TRANSACTIONS: Failure = (
@@ -47,8 +48,8 @@ const EARLIER_PRODUCER: Failure = (
 );
 
 const NO_SCHEMA: &str = "the ledger waits for the schema registry";
-/// A producer's batch is never split, so this bounds the schemas that it brings into the order log.
-const MOST_SCHEMA_IDS: usize = 64;
+const TOO_MANY_SCHEMAS: Failure =
+    (ResponseError::MessageTooLarge, "the batch has over 256 schema ids; send smaller batches");
 /// An earlier copy of the batch may have been taken, and this error leaves that open.
 const WITHDRAWN: Failure =
     (ResponseError::RequestTimedOut, "the ledger has stalled; send it again");
@@ -108,22 +109,25 @@ impl Producing {
             } else if !(-1..=1).contains(&request.acks) {
                 return Err((ResponseError::InvalidRequiredAcks, "`acks` must be 0, 1 or all"));
             }
-            let partition = source_partition(asker, &cluster, name, data.index)?;
+            let (topic, partition) = source_partition(asker, &cluster, name, data.index)?;
             if !seen.insert(partition) {
                 return Err((ResponseError::InvalidRequest, "the partition is listed twice"));
             }
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
-            let (mut schema_ids, mut first_record) = (Vec::new(), None);
+            let (mut schema_ids, mut first_record) = (SchemaIds::default(), None);
             let mut sampler = Sampler::default();
             let see = |batch: &Batch, record: &Record| {
                 sampler.see(batch, record);
                 let value = record.value.unwrap_or_default();
                 first_record.get_or_insert_with(|| digest(value));
-                note_schema_id(value, &mut schema_ids);
+                schema_ids.see(value);
             };
             let checked =
                 SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
             let mut checked = checked.map_err(explain)?;
+            if topic.uses_registry && schema_ids.are_too_many() {
+                return Err(TOO_MANY_SCHEMAS);
+            }
             if let Some(given) = &mut checked.sequence {
                 let id = cluster.earlier_producers.id_within(given.producer_id);
                 given.producer_id = id.ok_or(EARLIER_PRODUCER)?;
@@ -140,7 +144,7 @@ impl Producing {
                 stamp,
                 newest_timestamp_ms,
                 expanded_bytes,
-                schema_ids,
+                schema_ids: schema_ids.finish(),
                 is_sent_once: !wants_answer,
                 bytes,
             });
@@ -297,17 +301,12 @@ fn digest(value: &[u8]) -> u64 {
     hasher.finish()
 }
 
-#[inline]
-fn note_schema_id(value: &[u8], ids: &mut Vec<u32>) {
-    ids.extend(schema_id(value).filter(|id| ids.len() < MOST_SCHEMA_IDS && !ids.contains(id)));
-}
-
-fn source_partition(
+fn source_partition<'a>(
     asker: &Asker,
-    cluster: &Cluster,
+    cluster: &'a Cluster,
     name: &str,
     index: i32,
-) -> Result<PartitionId, Failure> {
+) -> Result<(&'a Topic, PartitionId), Failure> {
     match asker.grant.partition(cluster, name, index) {
         _ if !asker.grant.may_produce() => {
             Err((ResponseError::TopicAuthorizationFailed, "this needs a token of the role `write`"))
@@ -318,7 +317,7 @@ fn source_partition(
         Ok((topic, _)) if !topic.is_source => {
             Err((ResponseError::InvalidTopicException, "only the ledger writes to this topic"))
         }
-        Ok((_, partition)) => Ok(partition),
+        Ok(source) => Ok(source),
     }
 }
 

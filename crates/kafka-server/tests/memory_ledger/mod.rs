@@ -59,6 +59,8 @@ pub struct State {
     /// The next batches' mishaps, by the count of batches before them.
     pub mishaps: BTreeMap<u64, Mishap>,
     pub batches: u64,
+    /// Those of the last batch.
+    pub schema_ids: Vec<u32>,
     /// Whether the nodes know of a stall. The next commit ends it.
     pub is_stalled: bool,
     /// The codecs that have been produced, by their numbers.
@@ -106,6 +108,7 @@ impl MemoryLedger {
             name: name.into(),
             stream: name.trim_end_matches(".results").into(),
             is_source: number % 2 == 0,
+            uses_registry: name == SOURCE,
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
         };
         let cluster = Arc::new(Cluster {
@@ -199,6 +202,7 @@ impl State {
     fn produce(&mut self, batch: ProducedBatch) -> Result<Verdict, Unavailable> {
         let mishap = self.mishaps.remove(&self.batches);
         self.batches += 1;
+        self.schema_ids.clone_from(&batch.schema_ids);
         match mishap {
             Some(Mishap::Overtaken) => return Ok(Verdict::Gap),
             Some(Mishap::PutOff) => return Ok(Verdict::PutOff),

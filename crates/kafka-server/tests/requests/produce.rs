@@ -318,3 +318,25 @@ fn every_batch_behind_a_gap_that_will_never_close_is_told_so() {
     assert_eq!([2, 3].map(&mut send), [Err(OutOfOrderSequenceNumber); 2]);
     assert_eq!([1, 3].map(send), [Ok(1), Err(NotEnoughReplicas)]);
 }
+
+/// A batch with two records of each schema.
+fn of_schemas(ids: impl Iterator<Item = u32> + Clone) -> Bytes {
+    let mut writer = BatchWriter::default();
+    for id in ids.clone().chain(ids) {
+        writer.push(None, Some(&[&[0][..], &id.to_be_bytes()].concat()), &[]);
+    }
+    writer.finish_at(0, None, Compression::None)
+}
+
+#[test]
+fn a_batch_is_taken_only_if_every_id_that_may_be_a_schemas_is_looked_up() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let strays = || (1 << 24..).take(1000);
+    assert_eq!(client.produce(SOURCE, 0, of_schemas(strays().chain(1..=256))), Ok(0));
+    assert_eq!(rig.ledger.state.lock().schema_ids, Vec::from_iter(1..=256));
+
+    assert_eq!(client.produce(SOURCE, 1, of_schemas(1..=257)), Err(MessageTooLarge));
+    assert_eq!(rig.ledger.state.lock().batches, 1);
+    assert_eq!(client.produce("refunds", 0, of_schemas(1..=257)), Ok(0), "it uses no registry");
+}

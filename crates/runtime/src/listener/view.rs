@@ -206,13 +206,21 @@ impl View {
                 name: names[&StreamTopic::Source(id)].clone(),
                 stream: stream.clone(),
                 is_source: true,
+                uses_registry: layout.uses_registry(id),
                 replicas: replicas(source, schema.partitions),
             };
             let output = |first, count| {
                 let name = names.get(&StreamTopic::for_results_of(first))?.clone();
                 let (number, replicas) =
                     (PartitionId::of_output(first)?.topic, replicas(first, count));
-                Some(Topic { number, name, stream: stream.clone(), is_source: false, replicas })
+                Some(Topic {
+                    number,
+                    name,
+                    stream: stream.clone(),
+                    is_source: false,
+                    uses_registry: false,
+                    replicas,
+                })
             };
             topics.push(events);
             topics.extend(output(source, schema.partitions));
@@ -226,6 +234,7 @@ impl View {
                 stream: name.clone(),
                 name,
                 is_source: false,
+                uses_registry: false,
                 replicas: replicas(first, output.partitions),
             }));
         }

@@ -6,6 +6,7 @@
 | Events are `malformed` with only an `import public`, a name beyond ASCII, a long unread decimal, or a record that two references inline | Fixed earlier. Each has a test in `crates/registry/tests/confluent`. |
 | A backlog of wide Protobuf events is partly rejected | [Fixed](../bugs/backlog-rejects-wide-events.md). |
 | Valid events are rejected after 64 schema ids in their batch | [Fixed](../bugs/many-schemas-reject-events.md). |
+| `verify` calls a right answer to a Protobuf event a broken contract | [It now says that it cannot judge](../bugs/verify-blames-schemas.md). |
 | Ids are looked up only in the registry's default context | Not a bug for one context, which the `url` can name. That was read in Confluent's source, and not run. Several contexts in one ledger: not begun, as the log knows a schema by its id alone. |
 | An id that only another lane knows needs the registry | Not a bug. Such an event waits, and no restart or replay needs the registry. The manual now says so. |
 | A row of totals is loaded | [Fixed earlier](../bugs/stray-rows-in-starting-tables.md). |

@@ -37,7 +37,7 @@ Wide events take 1.7 times the CPU in Protobuf, and 1.9 times in Avro. That exce
 A script that is not in the repository sent transfers between two wallets to one partition, with Python's `confluent-kafka`, and flushed after every 2,000.
 The 400 further fields were integers with names of 24 characters, unset in Protobuf and zero in Avro. The registry was a mock, and 20,000 small events warmed the node up.
 The ledger came from `ledgerline local up --shards 1 --replicas 1 --brokers 0 --no-s3 --tune memory_mib=4096`.
-The script checked every result's id and balance. `verify` was not used, since in a trial it called the right answer to the first Protobuf event a broken contract.
+The script checked every result's id and balance. `verify` was not used, since it [cannot judge such events](../bugs/verify-blames-schemas.md).
 
 ## An embedded `cards`
 

@@ -132,6 +132,20 @@ fn a_correct_ledger_passes() {
 }
 
 #[test]
+fn a_record_in_a_registrys_format_is_not_judged_and_not_called_a_broken_contract() {
+    let sides: [fn(&mut Evidence) -> &mut Vec<Record>; 2] =
+        [|evidence| &mut evidence.inputs[Stream::Transfers as usize], Evidence::transfers];
+    for side in sides {
+        let mut evidence = Evidence::correct();
+        side(&mut evidence)[0].value = b"\0\0\0\0\x07\0\x0a\x02t1".into();
+        let error = evidence.replay().err().unwrap();
+        assert!(!error.is::<Violation>(), "{error:#}");
+        assert!(format!("{error:#}").contains("reads only plain JSON"), "{error:#}");
+    }
+    assert_caught(Promise::ResultForm, &[("zeros", |it| it.transfers()[0].value.fill(0))]);
+}
+
+#[test]
 fn lost_repeated_and_reordered_results_are_caught() {
     let faults: [Fault; 7] = [
         ("one is lost", |ledger| drop(ledger.transfers().remove(3))),

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::SyncSender;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::Promise;
 use crate::Stream;
@@ -98,6 +98,7 @@ impl History {
 
 fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
     let evidence = |what: &str| format!("{} is answered by {}: {what}", show(input), show(result));
+    ensure_plain(result)?;
     let answer =
         Answer::parse(&result.value).or_else(|flaw| Promise::ResultForm.broken(evidence(flaw)))?;
     if input.offset.is_some() && answer.offset.is_none() {
@@ -118,6 +119,9 @@ fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
         Outcome::Rejected(reason @ (Reason::TooLarge | Reason::Malformed)) => Some(reason),
         _ => None,
     };
+    if claimed.is_none() {
+        ensure_plain(input)?;
+    }
     if !is_poison && event.err() != claimed {
         return Promise::SerialResults.broken(evidence("its size or rule 1 says otherwise"));
     }
@@ -131,6 +135,21 @@ fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
         return Promise::ResultForm.broken(evidence(&what));
     }
     Ok(Step { event, answer })
+}
+
+/// The model has no registry, so a Kafka record that names a schema is neither right nor wrong to it.
+fn ensure_plain(record: &Record) -> Result<()> {
+    if let (Some(offset), Some(&[0, ref id @ ..])) =
+        (record.offset, record.value.first_chunk::<5>())
+    {
+        let id = u32::from_be_bytes(*id);
+        ensure!(
+            id == 0,
+            "the event at offset {offset}, or its result, is in schema {id} of a registry. `verify` \
+             reads only plain JSON, so it cannot judge this ledger"
+        );
+    }
+    Ok(())
 }
 
 fn show(record: &Record) -> String {

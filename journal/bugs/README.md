@@ -346,6 +346,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Starting over overlooked a group that read a source](group-on-a-source-is-overlooked.md)
 - [A damaged `backup.json` stopped followers and restores](damaged-root-stops-a-follower.md)
 - [A fast clock at `init` stranded enqueued events](inits-clock-strands-enqueued-events.md)
+- [Loaded events showed as decades overdue](loaded-events-are-decades-overdue.md)
 - [One lost file hid a fence from the old region](a-lost-file-hides-the-fence.md)
 - [A removed token worked for 30 s on a new Kafka connection](revoked-token-on-a-new-connection.md)
 - [A rival founder overwrote a new lane](rival-founders-overwrite-a-lane.md)

@@ -8,6 +8,6 @@
 
 **The fix.** A load reads no clock. It divides every enqueued event's due time by 1,000, which gives a time in 1970. One fixed time would not do: ties go by name, and names order only the events of one ledger, while an export may hold those of two.
 
-**Its cost.** Until these events have run, `ledgerline_timers_overdue_seconds` shows decades. They run before any overdue timers.
+**Its cost.** These events run before any overdue timers. At first they also [showed as decades overdue](loaded-events-are-decades-overdue.md).
 
 **The test.** `loaded_events_that_were_enqueued_are_due_in_their_order_even_if_this_clock_is_years_ahead`, which was seen to fail.

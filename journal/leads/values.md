@@ -28,3 +28,4 @@
 | A cut copy of an exported CSV file loads | [Impossible](../what-cannot-be-told-apart.md#a-cut-copy-of-a-csv-file). It keeps its expected failure. |
 | Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has no expected failure. |
 | Results wait behind a stuck high watermark | [Fixed earlier](../bugs/results-waited-though-kafka-ran.md), unless the broker has forgotten the producer. That now has an expected failure. |
+| Enqueued events show as decades overdue after a load | [Fixed](../bugs/loaded-events-are-decades-overdue.md). |

@@ -11,6 +11,8 @@ use crate::TimersReport;
 
 /// About what a timer takes here, beside its own bytes.
 const OVERHEAD_BYTES: usize = 128;
+/// The end of 1970. A load dates enqueued events before that only so that they run first.
+const REAL_TIMES_FROM: CalendarTime = CalendarTime(365 * 86_400_000);
 
 /// When a timer is due, and the bytes of its [`Firing`].
 pub(super) type Timer = (CalendarTime, Arc<[u8]>);
@@ -101,11 +103,18 @@ impl Earliest {
         self.horizon.as_ref().filter(|_| has_room).map(|(due, _)| *due)
     }
 
-    pub fn report(&self, now: CalendarTime) -> TimersReport {
+    /// A timer without a real due time is overdue for no longer than the replica has been running.
+    pub fn report(&self, now: CalendarTime, running_ms: u64) -> TimersReport {
+        let overdue_ms_from = |from: CalendarTime| {
+            let first = self.in_order.range((from, Arc::default())..).next();
+            first.map_or(0, |(due, _)| now.0.saturating_sub(due.0))
+        };
         TimersReport {
             pending: self.in_order.len() as u64,
             has_more: self.horizon.is_some(),
-            overdue_ms: self.in_order.first().map_or(0, |(due, _)| now.0.saturating_sub(due.0)),
+            overdue_ms: overdue_ms_from(CalendarTime(0))
+                .min(running_ms)
+                .max(overdue_ms_from(REAL_TIMES_FROM)),
         }
     }
 

@@ -45,6 +45,7 @@ pub(crate) struct Timers {
     calendar: CalendarTime,
     /// When that plan came.
     planned_at: Duration,
+    started_at: Duration,
     /// The last epoch that has written a timer.
     written: Epoch,
     /// The returned epoch and the time that the last offer was for.
@@ -70,6 +71,7 @@ impl Timers {
             replaced: None,
             calendar,
             planned_at: context.now,
+            started_at: context.now,
             written: context.done,
             offered: (context.done, calendar),
             had_due: false,
@@ -113,8 +115,9 @@ impl Timers {
 
     /// The calendar stands still in a stall, while the timers get later.
     pub fn report(&self, now: Duration) -> TimersReport {
-        let since_ms = now.saturating_sub(self.planned_at).as_millis() as u64;
-        self.earliest.report(CalendarTime(self.calendar.0.saturating_add(since_ms)))
+        let ms_since = |time| now.saturating_sub(time).as_millis() as u64;
+        let calendar = CalendarTime(self.calendar.0.saturating_add(ms_since(self.planned_at)));
+        self.earliest.report(calendar, ms_since(self.started_at))
     }
 
     pub fn deadline(&self) -> Duration {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{LedgerTime, StreamId};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
@@ -112,8 +112,9 @@ struct Bench {
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
     logs_old_batches: bool,
-    /// That of its next batch.
+    /// Those of its next batch.
     time: LedgerTime,
+    calendar: CalendarTime,
     done: Vec<Trace>,
     published: Vec<ledgerline_protocol::Results>,
 }
@@ -151,6 +152,7 @@ impl Bench {
             receipts: Vec::new(),
             logs_old_batches: false,
             time: LedgerTime::START,
+            calendar: CalendarTime(0),
             done: Vec::new(),
             published: Vec::new(),
         }
@@ -175,8 +177,8 @@ impl Bench {
         let [from, to] = [offset, end].map(|offset| Position { offset, ..Position::START });
         let partition = Partition::of_source(StreamId(0), lane.into());
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
-        let (batch, digest) =
-            Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
+        let sections = Sections { runs: &runs, calendar: self.calendar, ..Sections::default() };
+        let (batch, digest) = Batch::encode(1, header, sections);
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
         let old = self.logs_old_batches.then(|| [b"LLB\x04", &batch[4..]].concat().into());
         let input = self.log(LaneId(lane), old.unwrap_or(batch));

@@ -27,6 +27,9 @@ The wait was 1 s, and is now 90 s. A first try began that wait anew for each rec
 [stalled healthy partitions](bugs/an-unknown-schema-id-holds-its-partition-again-and-again.md). Asking whether the
 registry has a higher id would not help, as a stray id is as likely to be above all others.
 
+Only a 404 with the registry's own code for a missing schema, subject or version is a denial. At 401, 403 or any other failure,
+events wait without a limit.
+
 ## A cut copy of a CSV file
 
 A copy that lacks its last lines is byte for byte the export of a table that lacks those rows. A trailer or a count in

@@ -14,7 +14,7 @@ Go's if that is the only reading. It is `malformed`, with the remedy, if Go's fi
 **What is left.** A record that fits both exactly is still read as Java's, so the script still fails.
 [Those cannot be told apart](../what-cannot-be-told-apart.md#protobufs-message-indexes).
 
-**A second attempt failed.** A model read Confluent's Go serializer and its Java `ProtobufSchema` for other evidence, and ran neither.
+**A second attempt failed.** A model read Confluent's Go and Java code for other evidence, and ran neither.
 
 | evidence | why it does not tell |
 | --- | --- |

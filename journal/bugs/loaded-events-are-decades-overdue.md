@@ -3,7 +3,7 @@
 **Found by** a model, as the cost of [an earlier fix](inits-clock-strands-enqueued-events.md). It has no script.
 
 **How it showed.** After `init` had loaded enqueued events, `ledgerline_timers_overdue_seconds` read 1.8 billion until they had
-run. That could fire `LedgerlineTimersLate` a minute early.
+run. That could fire `LedgerlineTimersLate`.
 
 **Cause.** A load dates those events to 1970, so that they run first. The report took that for a real time.
 

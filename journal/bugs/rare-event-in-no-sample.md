@@ -14,4 +14,6 @@ An independent test of this fix, by a model, broke its first form (`rare_event_a
 
 **What it costs.** This is on every event's path: one pass over its bytes where it is declared, and one where it is applied unless its codec packs it. A node holds up to 4 MiB more of samples, and 260 KiB for each stream.
 
+The pass looks up every member, so it is most of why [events of 406 fields take 1.7 to 1.9 times the CPU](../runs/smaller-fixes-of-0.2.md#protobuf-and-avro). In `perf` profiles of 100,000 such events, one in Avro and one in Protobuf, `Kinds::vacancy_for` and its caller took 34% and 30% of the node's CPU, or about 6 µs an event. Decoding and parsing took about as long as at 1421f433. The machine was busy, and no build without the pass was timed.
+
 **The test.** `a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint`, and the tests in `runtime/src/samples`. The script leaves timers that now refuse the version by themselves, so it proves less than these.

@@ -32,7 +32,7 @@ scripts/benchmark.sh --native --shards 2 --wallets 20000 --rate 2000 --seconds 8
 | 60,000 in Protobuf, 406 fields | 13.2, 14.0, 11.0 | 22.8, 23.8, 17.8 | 0.54, 0.57, 0.44 | 0.83, 0.85, 0.64 |
 | 60,000 in Avro, 406 fields | 13.3, 21.5, 11.0 | 30.7, 25.0, 20.3 | 0.58, 0.61, 0.46 | 0.82, 0.83, 0.75 |
 
-Wide events take 1.7 times the CPU in Protobuf, and 1.9 times in Avro. That exceeds the runs' spread, and shows in the quiet pair too. The cause was not looked for.
+Wide events take 1.7 times the CPU in Protobuf, and 1.9 times in Avro. That exceeds the runs' spread, and shows in the quiet pair too. A later profile points to [the search for new kinds of event](../bugs/rare-event-in-no-sample.md).
 
 A script that is not in the repository sent transfers between two wallets to one partition, with Python's `confluent-kafka`, and flushed after every 2,000.
 The 400 further fields were integers with names of 24 characters, unset in Protobuf and zero in Avro. The registry was a mock, and 20,000 small events warmed the node up.

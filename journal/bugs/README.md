@@ -321,6 +321,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [No URL reached the row whose key is empty](empty-key-has-no-url.md)
 - [A backlog of events with a wide schema was partly rejected](backlog-rejects-wide-events.md)
 - [Valid events were rejected after 64 schema ids in their batch](many-schemas-reject-events.md)
+- [Three rare kinds of event that 0.2.0 applied were `malformed`](rare-schemas-became-malformed.md)
 - [`verify` called a right answer to a Protobuf event a broken contract](verify-blames-schemas.md)
 - [A Protobuf map made one nested message pass for another](protobuf-map-shifts-messages.md)
 - [Later events overtook one that waited for its schema](put-off-batch-is-overtaken.md)

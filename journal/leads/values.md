@@ -29,3 +29,4 @@
 | Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has no expected failure. |
 | Results wait behind a stuck high watermark | [Fixed earlier](../bugs/results-waited-though-kafka-ran.md), unless the broker has forgotten the producer. That now has an expected failure. |
 | Enqueued events show as decades overdue after a load | [Fixed](../bugs/loaded-events-are-decades-overdue.md). |
+| Three rare kinds of event that 0.2.0 applied are `malformed` | [One is fixed, and two have upgrade steps](../bugs/rare-schemas-became-malformed.md). |

@@ -3,7 +3,7 @@
 //! Only the registry's own word that it lacks a schema is an answer. Every other failure may pass, so
 //! it must reject no event.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -109,11 +109,22 @@ impl Registry {
         let own = root.references.iter().flatten();
         let own = BTreeSet::from_iter(own.map(|own| (own.subject.clone(), Some(own.version))));
         let (mut open, mut seen, mut texts) = (vec![(true, root)], BTreeSet::new(), Vec::new());
+        let mut first_subjects = BTreeMap::new();
         while let Some((_, inner)) = open.last_mut().filter(|_| language != Language::Json) {
             let Some(reference) = inner.references.as_mut().and_then(VecDeque::pop_front) else {
                 texts.extend(open.pop().map(|(is_own, file)| (is_own, file.schema)));
                 continue;
             };
+            if let (Language::Avro, Some(name)) = (language, &reference.name)
+                && *first_subjects.entry(name.clone()).or_insert(reference.subject.clone())
+                    != reference.subject
+            {
+                // Confluent ignores a name's second subject. Read last, it only adds what the others lack.
+                let name = Some(format!("{name} in {}", reference.subject));
+                let (_, root) = &mut open[0];
+                root.references.get_or_insert_default().push_back(Reference { name, ..reference });
+                continue;
+            }
             let path = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
             let request = self.request(Method::GET, &path)?;
             // Avro's bytes depend on the version, and Confluent writes by the first that it meets. A

@@ -47,6 +47,26 @@ async fn the_first_version_of_a_name_counts_and_a_missing_one_is_not_final() {
 }
 
 #[tokio::test]
+async fn a_second_subject_under_one_name_adds_its_types_and_replaces_none() {
+    let refer =
+        |name, subject, version| json!({"name": name, "subject": subject, "version": version});
+    let origin =
+        |symbols| json!({"type": "enum", "name": "Origin", "symbols": symbols}).to_string();
+    let audit =
+        json!({"type": "record", "name": "Audit", "fields": [{"name": "value", "type": "Origin"}]});
+    let references = [refer("p", "other", 1), refer("p", "audit", 1), refer("Origin", "origin", 2)];
+    let registry = registry_with(json!({
+        "/schemas/ids/1": {"schema": "\"Audit\"", "references": references},
+        "/subjects/other/versions/1": {"schema": "\"int\""},
+        "/subjects/audit/versions/1": {"schema": audit.to_string(), "references": [refer("Origin", "origin", 1)]},
+        "/subjects/origin/versions/1": {"schema": origin(json!(["WEB"]))},
+        "/subjects/origin/versions/2": {"schema": origin(json!(["WEB", "POS"]))},
+    }));
+    let Found::Settled(schema) = registry.look_up(1).await.unwrap() else { panic!() };
+    assert_eq!(read(&schema.unwrap(), &framed(&[2])), Ok(json!({"value": "POS"})));
+}
+
+#[tokio::test]
 async fn no_version_of_a_protobuf_file_hides_a_field_of_another() {
     let refer = |name, version| json!({"name": name, "subject": name, "version": version});
     let root = |references| json!({"schemaType": "PROTOBUF", "schema": "message Sale { optional Discount value = 1; }", "references": references});

@@ -34,6 +34,32 @@ the header would tell them apart, and would break every program that loads an ex
 `snapshot.json` has the counts, Parquet files have a footer, and a load says when it could check neither.
 (`cut_copy_of_an_export_loads`)
 
+## A copy or a replacement
+
+One operator exports a running ledger, and runs `serve --from` to try something on a copy. Another runs the same two commands,
+and then moves the clients. The export, the flags and the empty folder are the same bytes, and only what the clients do later
+differs. The documents of 0.2.0 promise the first that an export starts a ledger. The second needs a refusal.
+(`serve_refuses_the_export_of_a_cluster_that_has_not_ended`)
+
+| option, reasoned only | why not |
+| --- | --- |
+| Ask whether the original still runs | A copy's original may be stopped or out of reach, and one that is being replaced may still run. |
+| Compare the addresses | Copies on other machines use the default address too, and a replacement behind a proxy has another. |
+| Require a flag | It stops every script that starts a copy. |
+
+`init` does require the flag, since its documents always said that it refuses such an export. An export with `--final` or
+`--accept-missing-events` says that its ledger is being replaced, and every command treats it so.
+
+## A takeover from another backup
+
+A ledger has two backups, and its own region is lost. A restore from the second reads the same files whether or not a ledger
+has taken over from the first, which may be out of reach too. Refusing would defeat the purpose of a second backup.
+(`only_one_ledger_takes_over_from_two_backups_of_the_same_ledger`)
+
+That is a proof only while the other locations cannot be reached. Backups could list each other, and a restore could ask those
+that answer. That was not built: it needs new documents and the other locations' credentials, and takes an operator who fences
+and restores twice.
+
 ## An HTTP reader that sends no history
 
 After a failover, `offset=20` from a reader of the old history is the same request as from a reader of the new one.

@@ -368,6 +368,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Sources were never trimmed after a move](sources-untrimmed-after-a-move.md)
 - [A zone with most of the nodes kept its clients while it was split off](split-off-zone-keeps-its-clients.md)
 - [An event got a time from before a pause](stale-time-after-a-pause.md)
+- [A shorter window in the new file shortened the wait for retries](new-file-shortens-the-wait-for-retries.md)
+- [A retry that `serve` held through the end of its wait ran again](retry-is-held-through-the-wait.md)
+- [Starting over forgot the streams, schemas and feeds](starting-over-forgets-the-streams.md)
+- [`init` took the tables of an embedded ledger that had not ended](init-takes-a-running-embedded-ledger.md)
+- [An export joined other tables in its folder, and then did not load](export-joins-other-tables.md)
+- [A repeated `init` took unreadable tables for the same ones](repeated-init-passes-unreadable-tables.md)
 - [Starting over activated a version unchecked](starting-over-activates-a-version.md)
 - [A ledger that started over gave out its forerunner's producer ids](starting-over-reuses-producer-ids.md)
 - [Starting over after a wrong clock stranded enqueued events](starting-over-strands-enqueued-events.md)

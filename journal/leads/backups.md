@@ -13,11 +13,13 @@
 | A rehearsal's copy passes for that of the ledger's end. | [Fixed](../bugs/rehearsed-copy-passes-for-the-end.md). |
 | A partition without a commit counts as read, and groups are checked only before the end. | [Fixed earlier](../bugs/moves-leave-records-behind.md). |
 | Readers that commit no offsets lose unread records at a start-over. | Not fixed; it has an expected failure. The ledger does not know their places, and refusing would strike every ledger that has a record. |
-| `serve --from` and `local up --from` take the export of a ledger that has not ended. | Not begun; it has an expected failure. `serve` needs a new flag, which every copy would then have to pass. |
-| Starting over in an empty folder forgets streams and feeds. | Not begun; it has an expected failure. An export would have to hold the layout. |
-| An old file shortens the wait for retries. | Not begun; it has an expected failure. The log offers that as a shortcut, and tests rely on it. |
-| An export joins tables in other formats. | Not begun; it has an expected failure. |
-| A repeated `init --from` takes unreadable tables for the same ones. | Not begun. |
+| `serve --from` and `local up --from` take the export of a ledger that has not ended. | [Impossible](../what-cannot-be-told-apart.md#a-copy-or-a-replacement) to tell from making a copy; it has an expected failure. [`init` now refuses an embedded ledger's](../bugs/init-takes-a-running-embedded-ledger.md). |
+| Starting over in an empty folder forgets streams and feeds. | [Fixed](../bugs/starting-over-forgets-the-streams.md). |
+| An old file shortens the wait for retries. | [Fixed](../bugs/new-file-shortens-the-wait-for-retries.md). |
+| An export joins tables in other formats. | [Fixed](../bugs/export-joins-other-tables.md). |
+| A repeated `init --from` takes unreadable tables for the same ones. | [Fixed](../bugs/repeated-init-passes-unreadable-tables.md). |
+| `snapshot export` sends `wait_ms`, which nodes of 0.2.0 refuse. | Left as it is. Minor releases do not work together, the refusal harms nothing, and a fallback would serve only old nodes. The upgrade steps say to export with the old binary. |
+| Two backups of one ledger can each appoint an heir. | [Real, and not fixed](../what-cannot-be-told-apart.md#a-takeover-from-another-backup). It has an expected failure. |
 | A failed `local up --from-backup` deletes the heir's token. | Tried and failed to reproduce: too large a `memory_mib` does not keep the nodes from starting. It is real by the code, and the refusal names the file to delete. |
 | The archive stays if a node restarts after the report is removed. | Fixed earlier: every archiver begins by looking for pieces. |
 | `status` shows `WAITING` events after a restore onto Kafka. | Reading showed no cause. A reproduction was not begun. |

@@ -26,7 +26,7 @@ pub struct SchemaRegistryConfig {
 }
 
 /// The schema of one topic.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SchemaConfig {
     /// A schema for the command to register. Its name ends in `.avsc`, `.proto` or `.json`.

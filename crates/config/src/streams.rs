@@ -13,7 +13,7 @@ use crate::check::{Mistake, require};
 
 /// One stream's topics. Any `topic_prefix` comes before each name. The first three are fixed when the
 /// stream is created. After a change to the others, run `layout apply`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StreamConfig {
     /// The topic that its events arrive in, by default the stream's name.
@@ -34,7 +34,7 @@ pub struct StreamConfig {
 }
 
 /// Whether there is a topic, or what it is called.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(untagged, expecting = "give a topic's name, or `false`")]
 pub enum TopicChoice {
     /// It has its usual name, or does not exist.

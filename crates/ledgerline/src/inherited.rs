@@ -1,7 +1,7 @@
-//! Keeping what a restored cluster has inherited, though its file does not mention it.
+//! Keeping what a cluster has inherited from a backup or an export, though its file does not mention it.
 //!
 //! `layout apply` turns off whatever its file leaves out. That is an operator's wish only if some file
-//! of this ledger has had it. So a restore notes that its file is silent, and until a file that has it
+//! of this ledger has had it. So `init` notes that its file is silent, and until a file that has it
 //! all is applied, none may take anything away.
 
 use anyhow::{Result, bail};
@@ -14,7 +14,7 @@ use crate::Application;
 
 const IS_UNLISTED: &str = "backups/unlisted-inheritance.json";
 
-/// Notes whether the file of a restore lacks some of the new ledger's `layout`. If so, it returns what
+/// Notes whether the file of `init` lacks some of the new ledger's `layout`. If so, it returns what
 /// to tell the operator.
 pub(crate) async fn note(
     (config, store): (&Config, &CheckpointStore),
@@ -55,7 +55,7 @@ fn advice(config: &Config, version: &Application, layout: &Layout) -> Result<Str
     let mut sections = toml::Table::try_from(whole)?;
     sections.retain(|name, _| ["streams", "schemas", "change_feed"].contains(&name));
     Ok(format!(
-        "The ledger has more from its backup than its file lists. Give the file these sections, and run \
+        "The ledger has inherited more than its file lists. Give the file these sections, and run \
          `layout apply`:\n\n{sections}"
     ))
 }

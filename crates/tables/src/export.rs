@@ -104,11 +104,7 @@ fn write(
     );
     let plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    let mut origin = block_on(Origin::of(checkpoint_store, manifest))?;
-    if is_given_up {
-        let settings = block_on(checkpoint_store.settings())?.map(|record| record.current);
-        origin = Origin { is_given_up, settings, ..origin };
-    }
+    let origin = block_on(Origin::of((checkpoint_store, is_given_up), manifest, application))?;
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
         Ok(replaced) => replaced,
         Err(reason) => {

@@ -89,6 +89,17 @@ pub fn digest_of_tables(application: &Application, folder: &Path) -> Result<u64>
     Ok(digest.digest())
 }
 
+/// Whether a folder is missing, or is known to hold no table. It blocks.
+pub fn are_tables_gone(application: &Application, folder: &Path) -> bool {
+    let is_empty = |listing: folder::Listing| {
+        listing.tables.is_empty()
+            && listing.nested_stray.is_none()
+            && !has_recipe(application, folder)
+    };
+    matches!(folder.try_exists(), Ok(false))
+        || folder::list(application, folder).is_ok_and(is_empty)
+}
+
 /// Reads a table's files in `folder` as [`import`] does. It calls `visit` on several threads, with
 /// blocks of the lines that an export would have. It blocks.
 pub fn scan_starting_table(
@@ -106,20 +117,27 @@ pub fn scan_starting_table(
     remainders.iter().try_for_each(|lines| visit(lines))
 }
 
+fn has_recipe(application: &Application, folder: &Path) -> bool {
+    application.tables().iter().any(|table| recipe_path(folder, table).exists())
+}
+
 /// Refuses an export that is unfinished or lacks a file, and notes what each file must hold.
 fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
     let snapshot = Snapshot::of_folder(folder)?;
     let folder::Listing { tables, nested_stray } = folder::list(application, folder)?;
     let mut files = Vec::from_iter(tables.into_iter().map(TableFile::new));
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
-    let has_recipe = application.tables().iter().any(|it| recipe_path(folder, it).exists());
     ensure!(
-        !files.is_empty() || has_recipe || snapshot.is_some(),
+        !files.is_empty() || has_recipe(application, folder) || snapshot.is_some(),
         "{} holds no table file. Name the folder that has the files TABLE.csv or TABLE.parquet \
          directly in it, or leave out --from to start with empty tables",
         folder.display(),
     );
-    nested_stray.map_or(Ok(()), Err)?;
+    // An export that counts every table's rows has left none in a folder within.
+    let counts_all = |export: &Snapshot| {
+        application.primary_tables().all(|table| export.rows.contains_key(table.name()))
+    };
+    nested_stray.filter(|_| !snapshot.as_ref().is_some_and(counts_all)).map_or(Ok(()), Err)?;
     if !folder.join(SNAPSHOT_FILE).exists() {
         for file in files.iter().flat_map(|file| &file.parts) {
             ensure!(

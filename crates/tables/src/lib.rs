@@ -37,7 +37,7 @@ pub use self::copy::{checkpoint_to_copy, copy_checkpoint, digest_of_copy};
 pub use self::draft::Draft;
 pub use self::export::{CsvStream, export, export_newest, export_newest_of};
 pub use self::generate::generate_share;
-pub use self::import::{digest_of_tables, import, scan_starting_table};
+pub use self::import::{are_tables_gone, digest_of_tables, import, scan_starting_table};
 pub use self::index::{indexer, try_index};
 pub use self::origin::Origin;
 pub use self::out_folder::commit_generated;
@@ -59,8 +59,6 @@ pub enum Format {
 }
 
 impl Format {
-    const ALL: [Format; 2] = [Format::Csv, Format::Parquet];
-
     fn path(self, folder: &Path, table: &str) -> PathBuf {
         folder.join(self.file_name(table))
     }

@@ -8,15 +8,16 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_api::Application;
 use ledgerline_protocol::Epoch;
 
+use super::read::folder::table_like_names;
 use super::snapshot::{NOTICE_FILE, SNAPSHOT_FILE, checksum_of, read};
-use super::{Draft, Format, Snapshot};
+use super::{Draft, Snapshot};
 
 /// It lists the files that `generate` wrote, each with its checksum.
 const GENERATED_FILE: &str = ".ledgerline-generated";
 const WAY_OUT: &str = "name another folder, or move those files away";
 
 /// The files in `out` that an export of this ledger and epoch replaces. It fails if the folder has
-/// any other tables.
+/// any other tables, with which the export would not load.
 pub(super) fn earlier_export(
     application: &Application,
     out: &Path,
@@ -37,10 +38,7 @@ pub(super) fn earlier_export(
         own.extend(checksums.keys().map(|table| format.file_name(table)));
         own.extend([SNAPSHOT_FILE, NOTICE_FILE].map(String::from));
     }
-    let of_tables = application.primary_tables().flat_map(|table| {
-        let recipe = format!("{}.recipe", table.name());
-        Format::ALL.map(|format| format.file_name(table.name())).into_iter().chain([recipe])
-    });
+    let of_tables = table_like_names(application, out)?.into_iter();
     for name in of_tables.chain([SNAPSHOT_FILE, NOTICE_FILE].map(String::from)) {
         ensure!(
             own.contains(&name) || !out.join(&name).exists(),

@@ -54,6 +54,7 @@ impl Demo {
         accounts.write_tables(&tables)?;
         let options = Options {
             accept_missing_results: false,
+            accept_repeated_requests: false,
             change_feed: Vec::new(),
             application_unchanged: false,
             dir: folder.path().join("ledger"),

@@ -6,8 +6,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::check_topics;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
@@ -23,7 +24,7 @@ use super::checkpoints::open_store;
 use super::from_backup::{self, FromBackup};
 use super::origin::{Origin, Past, bequeath_sources};
 use crate::snapshot::MAY_LACK_EVENTS;
-use crate::{Application, snapshot};
+use crate::{Application, inherited, snapshot};
 
 /// The arguments of `init`.
 #[derive(Debug, clap::Args)]
@@ -48,6 +49,9 @@ pub struct Init {
     /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
     #[arg(long)]
     accept_missing_results: bool,
+    /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice.
+    #[arg(long)]
+    accept_repeated_requests: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
     start: Option<Start>,
@@ -161,7 +165,14 @@ impl Init {
         };
         let exported = origin.past(application).await?;
         let (newest, application) = (application, exported.ledger.version_in(application));
-        let layout = derive_layout(config, (newest, application), Derivation::New).await?;
+        let whole = exported.ledger.complete(config, application)?;
+        let layout = derive_layout(&whole, (newest, application), Derivation::New).await?;
+        let advice = match exported.ledger.sections {
+            Some(_) => {
+                inherited::note((config, checkpoint_store), (newest, application), &layout).await?
+            }
+            None => None,
+        };
         let Some(brokers) = &config.kafka else {
             self.check_nothing_is_missing(&exported, None)?;
             let identity = Identity { layout, ..Identity::draw(application, config, None) };
@@ -172,6 +183,7 @@ impl Init {
                 false => "It takes only posted events",
             };
             println!("Created the ledger in {}. {intake}.", checkpoint_store.url());
+            advice.inspect(|advice| println!("{advice}"));
             return Ok(());
         };
         let existing =
@@ -217,6 +229,7 @@ impl Init {
             }
         }
         brokers.accepted_risks().iter().for_each(|risk| println!("Accepted risk: {risk}."));
+        advice.inspect(|advice| println!("{advice}"));
         Ok(())
     }
 
@@ -233,12 +246,11 @@ impl Init {
         let mut genesis = Checkpoint::genesis(&identity.layout, starts);
         past.ledger.refuse_retries_in(&mut genesis);
         let settings = config.settings_after(past.ledger.settings.as_ref());
-        let is_given_up =
-            past.ledger.is_given_up || self.from_store.is_some() && self.accept_missing_events;
-        let replaces_embedded = is_given_up && !past.ledger.has_log_servers;
-        if replaces_embedded || past.is_continued_by(identity.kafka.as_ref(), self.start) {
-            let key_window = settings.idempotency_window();
-            spawn_blocking(move || past.ledger.wait_out_retries(key_window)).await?;
+        let replaces_embedded = past.ledger.is_given_up && !past.ledger.has_log_servers;
+        let replaces =
+            replaces_embedded || past.is_continued_by(identity.kafka.as_ref(), self.start);
+        if replaces && !self.accept_repeated_requests {
+            spawn_blocking(move || past.ledger.wait_out_retries(Duration::ZERO)).await?;
         }
         checkpoint_store.begin_settings(settings, config).await?;
         Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
@@ -269,31 +281,56 @@ impl Init {
         config: &Config,
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
-        let loaded = checkpoint_store.starting_digest().await?;
-        let given = match (&self.from, &self.from_store) {
-            (Some(folder), _) => {
-                let (application, folder) = (application.clone(), folder.clone());
-                spawn_blocking(move || tables::digest_of_tables(&application, &folder)).await?.ok()
-            }
-            (_, Some(named)) => match open_store(named, &config.checkpoints) {
-                Ok(old) => old.current_identity().await.ok().map(|old| {
-                    // A rehearsal's copy lacks the events that came between it and the ledger's end.
-                    let may_be_earlier = self.accept_missing_events || !old.configuration.has_ended;
-                    let is_earlier = loaded == Some(tables::digest_of_copy(&old, false));
-                    tables::digest_of_copy(&old, !(is_earlier && may_be_earlier))
-                }),
-                Err(_) => None,
-            },
-            (None, None) => return Ok(()),
+        if self.from.is_none() && self.from_store.is_none() {
+            return Ok(());
+        }
+        let Some(loaded) = checkpoint_store.starting_digest().await? else { return Ok(()) };
+        let url = checkpoint_store.url();
+        let way_out = "To only check the ledger that is there, leave out --from and --from-store";
+        let is_same = loaded != StartingTables::NOTHING_LOADED && {
+            let given = self.given_digest(application, config, loaded).await.with_context(|| {
+                format!(
+                    "{url} holds a ledger already, and these tables cannot be compared with those \
+                     that it started from. No tables were loaded. {way_out}"
+                )
+            })?;
+            given.is_none_or(|given| given == loaded)
         };
         ensure!(
-            loaded
-                .is_none_or(|it| it != StartingTables::NOTHING_LOADED && given.unwrap_or(it) == it),
-            "{} holds a ledger already, which did not start from these tables. No tables were \
-             loaded. To start from them, name an empty checkpoint store. To only check the ledger \
-             that is there, leave out --from and --from-store",
-            checkpoint_store.url()
+            is_same,
+            "{url} holds a ledger already, which did not start from these tables. No tables were \
+             loaded. To start from them, name an empty checkpoint store. {way_out}"
         );
         Ok(())
+    }
+
+    /// The digest of the tables that the command names, or `None` if they are gone.
+    async fn given_digest(
+        &self,
+        application: &Arc<Application>,
+        config: &Config,
+        loaded: u64,
+    ) -> anyhow::Result<Option<u64>> {
+        if let Some(folder) = self.from.clone() {
+            let application = application.clone();
+            let digest = move || match tables::digest_of_tables(&application, &folder) {
+                Err(_) if tables::are_tables_gone(&application, &folder) => Ok(None),
+                digest => digest.map(Some),
+            };
+            return spawn_blocking(digest).await?;
+        }
+        let may_exist = |named: &&String| {
+            named.contains("://") || !matches!(Path::new(named).try_exists(), Ok(false))
+        };
+        let Some(named) = self.from_store.as_ref().filter(may_exist) else { return Ok(None) };
+        let old = open_store(named, &config.checkpoints)?;
+        if old.identity().await?.is_none() {
+            return Ok(None);
+        }
+        let old = old.current_identity().await?;
+        // A rehearsal's copy lacks the events that came between it and the ledger's end.
+        let may_be_earlier = self.accept_missing_events || !old.configuration.has_ended;
+        let is_earlier = loaded == tables::digest_of_copy(&old, false);
+        Ok(Some(tables::digest_of_copy(&old, !(is_earlier && may_be_earlier))))
     }
 }

@@ -35,6 +35,7 @@ impl Past {
         let takes_sources = matches!(start, Some(Start::Export | Start::ExportSkippingLost))
             || topic_ids.any(|id| self.positions.values().any(|old| old.topic_id == *id));
         self.ledger.is_final
+            || self.ledger.is_embedded
             || self.ledger.has_log_servers && (self.positions.is_empty() || takes_sources)
     }
 }
@@ -121,5 +122,5 @@ async fn past_at(
     let identity = source.identity_in(manifest.configuration).await?;
     let version = identity.version_in(application)?;
     let positions = tables::source_positions(version, &identity, &manifest.checkpoint);
-    Ok(Past { positions, ledger: tables::Origin::of(source, manifest).await? })
+    Ok(Past { positions, ledger: tables::Origin::of((source, false), manifest, version).await? })
 }

@@ -21,7 +21,7 @@ use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
-use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
+use ledgerline_config::{CheckpointsConfig, Config, LONGEST_RECEIPT, NodeConfig, Tuning};
 use ledgerline_protocol::Checkpoint;
 use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::backup::{ONLY_A_COPY, Restore, check_restored};
@@ -50,6 +50,9 @@ pub struct Options {
     /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
     #[arg(long)]
     pub accept_missing_results: bool,
+    /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice.
+    #[arg(long)]
+    pub accept_repeated_requests: bool,
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
@@ -225,7 +228,7 @@ async fn create(
     checkpoint_store: CheckpointStore,
     (options, backup): (&Options, Option<(CheckpointsConfig, Moment)>),
 ) -> Result<()> {
-    let (from, accepts_loss) = (options.from.clone(), options.accept_missing_results);
+    let (from, accepts_loss) = (&options.from, options.accept_missing_results);
     let folder = &config.nodes[0].dir;
     let order_log = folder.join(ORDER_LOG_FOLDER);
     ensure!(
@@ -248,11 +251,12 @@ async fn create(
     let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
     let origin = export.and_then(|export| export.origin);
     origin.iter().try_for_each(|old| old.check_nothing_is_unread(accepts_loss))?;
-    let version = origin.map_or(&application, |old| old.version_in(&application)).clone();
+    let version = origin.as_ref().map_or(&application, |old| old.version_in(&application)).clone();
     let mut identity = Identity::draw(&version, config, None);
     if backup.is_none() {
         let versions = (&*application, &*version);
-        identity.layout = derive_layout(config, versions, Derivation::New).await?;
+        let whole = origin.unwrap_or_default().complete(config, &version)?;
+        identity.layout = derive_layout(&whole, versions, Derivation::New).await?;
     }
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
@@ -261,7 +265,7 @@ async fn create(
             let place = (home, config, &checkpoint_store);
             Box::pin(restore(application, place, identity.ledger, backup, accepts_loss)).await?
         }
-        None => import(version, (home, config), &checkpoint_store, &identity, from).await?,
+        None => import(version, (home, config), &checkpoint_store, &identity, options).await?,
     }
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);
@@ -297,24 +301,26 @@ async fn import(
     (folder, config): (&Folder, &Config),
     checkpoint_store: &CheckpointStore,
     identity: &Identity,
-    from: Option<PathBuf>,
+    options: &Options,
 ) -> Result<()> {
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
-    let own = config.clone();
+    let (version, from) = (application.clone(), options.from.clone());
+    let waits = !options.accept_repeated_requests;
     let import = move || {
-        let tables = tables::import(&application, &layout, from.as_deref(), &target)?;
+        let tables = tables::import(&version, &layout, from.as_deref(), &target)?;
         let mut genesis = Checkpoint::genesis(&layout, []);
         let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
         let origin = export.and_then(|export| export.origin).unwrap_or_default();
-        let settings = own.settings_after(origin.settings.as_ref());
         origin.refuse_retries_in(&mut genesis);
-        if origin.is_final || origin.is_given_up {
-            origin.wait_out_retries(settings.idempotency_window());
+        if waits && (origin.is_final || origin.is_given_up) {
+            origin.wait_out_retries(LONGEST_RECEIPT);
         }
-        anyhow::Ok((tables, genesis, settings))
+        anyhow::Ok((tables, genesis, origin))
     };
-    let (tables, genesis, settings) = spawn_blocking(import).await??;
-    folder.update_config(&folder.written_config()?.following(&settings))?;
+    let (tables, genesis, origin) = spawn_blocking(import).await??;
+    // A later `layout apply` would take away whatever the file leaves out.
+    folder.update_config(&origin.complete(&folder.written_config()?, &application)?)?;
+    let settings = config.settings_after(origin.settings.as_ref());
     checkpoint_store.begin_settings(settings, config).await?;
     Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
 }

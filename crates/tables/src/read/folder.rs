@@ -57,11 +57,7 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
     let all = &Vec::from_iter(application.primary_tables())[..];
     let mut listing = Listing { tables: Vec::new(), nested_stray: None };
     for (name, path) in entries(folder).with_context(unreadable)? {
-        // A table may be named `export` or `snapshot`.
-        if name.starts_with('.')
-            || [NOTICE_FILE, SNAPSHOT_FILE].contains(&name.as_str())
-            || all.iter().any(|table| recipe_path(folder, table) == path)
-        {
+        if is_exempt(&name) || all.iter().any(|table| recipe_path(folder, table) == path) {
             continue;
         }
         let (stem, encoding) = split_ending(&name);
@@ -72,7 +68,7 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
             _ => Vec::new(),
         };
         let Some(table) = table.filter(|_| !parts.is_empty()) else {
-            if is_named_like_a_table(&name, &path, all) || holds_a_table(&path, all) {
+            if looks_like_a_table(&name, &path, all) {
                 return Err(stray(&path, all));
             }
             let nested = || table_under(&path, all, MAX_DEPTH).map(|it| stray(&it, all));
@@ -88,6 +84,23 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
         listing.tables.push(Found { table, path, parts });
     }
     Ok(listing)
+}
+
+/// The names directly in a folder that [`list`] would either load or refuse.
+pub(crate) fn table_like_names(application: &Application, folder: &Path) -> Result<Vec<String>> {
+    let all = &Vec::from_iter(application.primary_tables())[..];
+    let mut found = entries(folder)?;
+    found.retain(|(name, path)| !is_exempt(name) && looks_like_a_table(name, path, all));
+    Ok(found.into_iter().map(|(name, _)| name).collect())
+}
+
+/// A table may be named `export` or `snapshot`.
+fn is_exempt(name: &str) -> bool {
+    name.starts_with('.') || [NOTICE_FILE, SNAPSHOT_FILE].contains(&name)
+}
+
+fn looks_like_a_table(name: &str, path: &Path, tables: &[&TableSchema]) -> bool {
+    is_named_like_a_table(name, path, tables) || holds_a_table(path, tables)
 }
 
 /// A folder's names and paths, in order.

@@ -14,9 +14,9 @@ pub fn write_file(site: &Site, ledger: &str, sections: &str) {
 }
 
 /// Its embedded ledger `old` was killed, and the last checkpoint has a request that may still be retried.
-pub fn site_with_a_lost_ledger() -> Site {
+pub fn site_with_a_lost_ledger(window_s: u64) -> Site {
     let (site, traffic) = (Site::new(), Traffic::new());
-    write_file(&site, "old", "[tuning]\nidempotency_window_s = 600");
+    write_file(&site, "old", &format!("[tuning]\nidempotency_window_s = {window_s}"));
     let old = site.serve("old", "--from tables");
     traffic.send(&site.url("old"), 1);
     traffic.checkpoint(&site.url("old"));
@@ -58,12 +58,11 @@ fn neither_a_balance_nor_a_change_of_lanes_with_an_outdated_file_turns_a_feed_of
 
 #[test]
 fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
-    let site = site_with_a_lost_ledger();
+    let site = site_with_a_lost_ledger(3);
     let export =
         "snapshot export --config old/ledgerline.toml --accept-missing-events --out export";
     site.succeeds(export);
 
-    write_file(&site, "new", "[tuning]\nidempotency_window_s = 3");
     let began = std::time::Instant::now();
     let _new = site.serve("new", "--from export");
     assert_holds(&site.read("new.log"), "so that no retry runs again");

@@ -93,9 +93,8 @@ fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_wit
 
 #[test]
 fn a_cluster_that_copies_the_store_of_a_lost_embedded_ledger_waits_out_its_retries() {
-    let site = site_with_a_lost_ledger();
+    let site = site_with_a_lost_ledger(1);
     let _new = Region::new(&site, "new", site.next_ports());
-    std::fs::write(site.path("new.toml"), site.read("new.toml").replace("= 3600", "= 1")).unwrap();
     let init = "init --config new.toml --from-store old/checkpoints --accept-missing-events";
     assert_holds(&site.succeeds(init), "so that no retry runs again");
 }

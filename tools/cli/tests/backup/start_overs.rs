@@ -1,10 +1,11 @@
 //! A ledger that starts from another's tables lacks nothing that the operator has not given up.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::inheritance::{site_with_a_lost_ledger, write_file};
 use crate::regions::Region;
-use crate::site::{Site, assert_holds};
+use crate::site::{SMALL, Site, assert_holds, eventually};
 use crate::traffic::Traffic;
 
 const EXPORT: &str = "snapshot export --config old/ledgerline.toml --out export";
@@ -44,34 +45,143 @@ fn serve_refuses_the_export_of_a_cluster_that_has_not_ended() {
     site.refuses_to_serve("new", "--from export", "had not ended");
 }
 
-/// An expected failure: see the known issues.
 #[test]
-#[should_panic(expected = "`wallets.changes` is not in")]
-fn starting_over_in_an_empty_folder_keeps_the_change_feeds() {
-    let (site, traffic) = (Site::new(), Traffic::new());
+fn init_takes_the_tables_of_an_embedded_ledger_that_has_not_ended_only_with_a_flag() {
+    let site = site_with_a_lost_ledger(1);
+    site.succeeds(EXPORT);
+    let _new = Region::new(&site, "new", site.next_ports());
+    site.refuses("init --config new.toml --from export", "had not ended");
+    site.refuses("init --config new.toml --from-store old/ledgerline.toml", "had not ended");
+    let said = site.succeeds("init --config new.toml --from export --accept-missing-events");
+    assert_holds(&said, "so that no retry runs again");
+    site.serve("copy", "--from export").stop();
+}
+
+/// Its embedded ledger `old` has a feed and a stream's settings, has ended, and is in `export`.
+fn site_with_an_ended_ledger() -> Site {
+    let site = Site::new();
+    let stream = "topic = 'incoming'\ndead_letters = true\ncopy_headers = ['trace']";
+    write_file(&site, "old", &format!("[streams.transfers]\n{stream}"));
     site.serve("old", "--from tables --change-feed wallets").stop();
     site.succeeds(&format!("{EXPORT} --final"));
-    let _new = site.serve("new", "--from export");
-    assert_holds(&traffic.get(&format!("{}/v1/status", site.url("new"))), "wallets.changes");
+    site
 }
 
-/// An expected failure: see the known issues.
+#[track_caller]
+fn assert_has_the_old_topics(url: &str) {
+    let status = Traffic::new().get(&format!("{url}/v1/status"));
+    ["wallets.changes", "incoming.dead-letters"]
+        .iter()
+        .for_each(|name| assert_holds(&status, name));
+}
+
 #[test]
-#[should_panic(expected = "it has joined another table")]
-fn an_export_refuses_a_folder_that_has_a_table_in_another_format() {
+fn starting_over_in_an_empty_folder_keeps_the_streams_and_the_change_feeds() {
+    let site = site_with_an_ended_ledger();
+    let _new = site.serve("new", "--from export");
+    assert_has_the_old_topics(&site.url("new"));
+    assert_eq!(site.config("new").streams["transfers"].copy_headers, ["trace"]);
+    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
+    assert_holds(&applied, "has this layout already");
+}
+
+#[test]
+fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_file_lacks() {
+    let site = site_with_an_ended_ledger();
+    let new = Region::new(&site, "new", site.next_ports());
+    for origin in ["--from-store old/ledgerline.toml", "--from export"] {
+        _ = fs::remove_dir_all(site.path("new"));
+        let init = format!("init --config new.toml {origin}");
+        assert_holds(&site.succeeds(&init), "[change_feed]");
+        assert_holds(&site.succeeds(&init), "holds this ledger already");
+    }
+    let _running = (new.log_servers(), new.nodes());
+    Traffic::new().send(&new.url, 1);
+    assert_has_the_old_topics(&new.url);
+    let named = site.read("new.toml") + "[streams.transfers]\ntopic = 'incoming'\n";
+    fs::write(site.path("new.toml"), named).unwrap();
+    site.refuses("layout apply --config new.toml", "stops writing `wallets.changes`");
+}
+
+#[test]
+fn an_export_refuses_a_folder_in_which_it_would_not_load() {
     let site = Site::new();
     site.serve("old", "--from tables").stop();
-    fs::create_dir(site.path("export")).unwrap();
-    fs::write(site.path("export/wallets.tsv"), "id\tcurrency\tbalance\n").unwrap();
-    assert!(site.run(EXPORT).is_err(), "it has joined another table");
+    let put = |name: &str| {
+        let path = site.path("export").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "id,currency,balance\n").unwrap();
+    };
+    for name in ["wallets.tsv", "Wallets.csv.gz", "wallets/0.csv", "report.csv", "rows.txt"] {
+        put(name);
+        site.refuses(EXPORT, "is from no export");
+        fs::remove_dir_all(site.path("export")).unwrap();
+    }
+    put("monday/wallets.csv");
+    fs::write(site.path("export/README.md"), "Nightly").unwrap();
+    (0..2).for_each(|_| _ = site.succeeds(EXPORT));
+    site.serve("new", "--from export").stop();
+}
+
+#[test]
+fn a_shorter_window_in_the_new_file_does_not_shorten_the_wait_for_retries() {
+    const WINDOW_S: u64 = 8;
+    let site = site_with_a_lost_ledger(WINDOW_S);
+    site.succeeds(&format!("{EXPORT} --final"));
+    write_file(&site, "new", "[tuning]\nidempotency_window_s = 1");
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    let file = site.read("cluster.toml").replace("= 3600", "= 1");
+    fs::write(site.path("cluster.toml"), file).unwrap();
+
+    let began = Instant::now();
+    let _new = site.serve("new", "--from export");
+    assert!(began.elapsed().as_secs() >= WINDOW_S, "`serve` has not waited");
+    let began = Instant::now();
+    site.succeeds("init --config cluster.toml --from export");
+    assert!(began.elapsed().as_secs() >= WINDOW_S, "`init` has not waited");
+}
+
+#[test]
+fn a_retry_that_reaches_serve_while_it_waits_does_not_run_once_the_wait_is_over() {
+    const WINDOW: Duration = Duration::from_secs(8);
+    let (site, traffic) = (site_with_a_lost_ledger(WINDOW.as_secs()), Traffic::new());
+    site.succeeds(&format!("{EXPORT} --final"));
+    let began = Instant::now();
+    let _new = site.start("new", &Site::serve_words("new", "--from export"));
+    eventually("it waits", || site.read("new.log").find("so that no retry runs again"));
+    let url = site.url("new");
+    // A node that is not ready holds each copy for a while.
+    std::thread::scope(|threads| {
+        while began.elapsed() < WINDOW {
+            threads.spawn(|| assert_eq!(traffic.try_post(&url, 0), None));
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
+
+#[test]
+fn a_flag_that_names_the_risk_skips_the_wait_for_retries() {
+    let site = site_with_a_lost_ledger(3600);
+    site.succeeds(&format!("{EXPORT} --final"));
+    let flags = "--from export --accept-repeated-requests";
+    site.serve("new", flags).stop();
+    let shape = "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1";
+    let said = site.up("cluster", &format!("{shape} {SMALL} {flags}")) + &site.read("new.log");
+    assert!(!said.contains("so that no retry runs again"), "{said}");
 }
 
 /// An expected failure: see the known issues.
 #[test]
-#[should_panic(expected = "new serves")]
-fn starting_over_refuses_a_file_that_would_cut_the_wait_for_retries_short() {
-    let site = site_with_a_lost_ledger();
-    site.succeeds(&format!("{EXPORT} --final"));
-    write_file(&site, "new", "[tuning]\nidempotency_window_s = 1");
-    site.refuses_to_serve("new", "--from export", "idempotency_window_s");
+#[should_panic(expected = "second serves")]
+fn only_one_ledger_takes_over_from_two_backups_of_the_same_ledger() {
+    let site = Site::new();
+    let _old = site.serve("old", "--from tables");
+    let _followers = ["near", "far"].map(|backup| site.follow("old", backup));
+    site.succeeds("snapshot export --config old/ledgerline.toml --final");
+    for backup in ["near", "far"] {
+        let fence = format!("backup fence --from {backup}");
+        eventually("the backup is fenced", || site.run(&fence).ok());
+    }
+    let _first = site.serve("first", "--from-backup near");
+    site.refuses_to_serve("second", "--from-backup far", "has already taken over");
 }

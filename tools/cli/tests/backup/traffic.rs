@@ -54,7 +54,8 @@ impl Traffic {
         Traffic { answers: Mutex::default(), client }
     }
 
-    fn try_post(&self, url: &str, number: usize) -> Option<String> {
+    /// Sends one copy of the transfer with this number, and returns any result.
+    pub fn try_post(&self, url: &str, number: usize) -> Option<String> {
         let request = self.client.post(format!("{url}/v1/streams/transfers/events"));
         let request =
             request.header("Idempotency-Key", format!("key-{number}")).body(event(number));

@@ -13,14 +13,15 @@ use crate::twins::wait_until;
 
 const END: &str = "snapshot export --config old.toml --final --out export";
 const INIT: &str = "init --config new.toml --from export";
+const WINDOW_S: u64 = 5;
 
-/// The ledger `old`, its log server and its node, which has run one transfer. `init` waits for at
-/// most a second on behalf of the ledger `new`.
+/// The ledger `old`, its log server and its node, which has run one transfer. Its idempotency
+/// window is short, since `init` waits that out on behalf of the ledger `new`.
 pub fn running_ledger() -> (Site, Running, Running) {
     let site = Site::new();
     site.describe("old", &["old"]);
     site.describe("new", &["new"]);
-    site.edit("new.toml", "[tuning]", "[tuning]\nidempotency_window_s = 1");
+    site.edit("old.toml", "[tuning]", &format!("[tuning]\nidempotency_window_s = {WINDOW_S}"));
     site.succeeds("init --config old.toml --from tables");
     let (log, node) = (site.start("old", "log"), site.start("old", "node"));
     site.transfer("first", None);
@@ -83,7 +84,6 @@ fn a_node_that_runs_on_answers_nothing_that_the_final_export_lacks() {
 
 #[test]
 fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
-    const WINDOW_S: u64 = 5;
     let (site, log, node) = running_ledger();
     let now_ms = || Some(UNIX_EPOCH.elapsed().unwrap().as_millis());
     let sent_ms = now_ms();
@@ -94,12 +94,11 @@ fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
     drop(log);
 
     // A retry without a time is safe only because it must come within the window.
-    site.edit("new.toml", "window_s = 1", &format!("window_s = {WINDOW_S}"));
     site.succeeds(INIT);
     assert!(ending_began.elapsed() >= Duration::from_secs(WINDOW_S));
 
     // With this window, no clock says that the retry is late.
-    site.edit("new.toml", &format!("window_s = {WINDOW_S}"), "window_s = 3600");
+    site.edit("new.toml", "[tuning]", "[tuning]\nidempotency_window_s = 3600");
     let _running = ["log", "node"].map(|process| site.start("new", process));
     assert!(site.transfer("timed", sent_ms).contains("expired"));
     assert!(site.transfer("new", now_ms()).contains("applied"));

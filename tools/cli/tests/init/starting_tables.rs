@@ -56,3 +56,31 @@ fn tables_that_come_too_late_are_not_ignored_in_silence() {
     (0..2).for_each(|_| _ = site.succeeds("init --config b.toml --from-store a.toml"));
     site.refuses("init --config b.toml --from-store empty.toml", "No tables were loaded");
 }
+
+#[test]
+fn a_repeated_init_passes_if_its_tables_are_gone_but_not_if_they_cannot_be_read() {
+    let site = Site::new();
+    for name in ["a", "b"] {
+        site.describe(name, &[name]);
+    }
+    let [load, copy] =
+        ["init --config a.toml --from tables", "init --config b.toml --from-store a"];
+    site.succeeds(load);
+    site.succeeds(copy);
+
+    site.write("tables/wallets.tsv", "id\tcurrency\tbalance\n1\tUSD\t5\n");
+    site.refuses(load, "cannot be compared");
+    site.refuses("init --config a.toml --from tables/wallets.tsv", "cannot be compared");
+    site.write("parent/monday/wallets.csv", "id,currency,balance\n");
+    site.refuses("init --config a.toml --from parent", "cannot be compared");
+    site.write("cut.toml", "[checkpoints]\nurl = ");
+    site.refuses("init --config b.toml --from-store cut.toml", "cannot be compared");
+
+    fs::remove_dir_all(site.path("tables")).unwrap();
+    site.succeeds(load);
+    fs::create_dir(site.path("tables")).unwrap();
+    site.succeeds(load);
+    fs::remove_dir_all(site.path("a")).unwrap();
+    site.succeeds(copy);
+    site.succeeds("init --config b.toml --from-store a.toml");
+}

@@ -357,6 +357,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink ended when rows traded a value that a foreign key refers to](sink-ends-at-a-foreign-key.md)
 - [A reload emptied a user's inheriting table, and overwrote a user's column](sink-overwrites-heirs-and-namesakes.md)
 - [A foreign key between two copied tables ended the sink](sink-writes-parents-too-early.md)
+- [A foreign key's action deleted rows that the ledger kept, and `RESTRICT` ended the sink](sink-lets-keys-act-on-the-ledgers-rows.md)
+- [A table that returned to the feed overwrote a user's column](sink-forgets-a-departed-table.md)
 - [A backlog on a slow link froze the sink](slow-link-freezes-the-sink.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)
 - [A large parent or repeated texts took many times the memory of a load](skewed-tables-overran-memory-at-load.md)

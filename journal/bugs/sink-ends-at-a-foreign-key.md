@@ -12,6 +12,6 @@ that acts on updates. And it altered tables while others lacked their changes, w
 have done, from a copy of their old values, and restores them. A reload goes the same way.
 
 **Cost.** A savepoint for each commit. A trade copies the referenced columns once for each key that acts. The sink still ends
-if a `RESTRICT` key forbids the change, or a cascade breaks a constraint of the user's table that is not deferrable.
+if a `RESTRICT` key of the user's own data forbids the change, or a cascade breaks a unique constraint there that is not deferrable.
 
 **Test.** `the_sink_honours_foreign_keys_in_a_trade`, which was seen to fail.

@@ -13,6 +13,6 @@ only by their names.
 and it ends with the remedy if a later one exists already.
 
 **Cost.** After a return to an earlier version, a column that the sink itself left behind must be dropped too. The check cannot
-be made for a table that was out of the feed, or if the progress table was dropped.
+be made if the progress table was dropped. A table that was out of the feed [had a later fix](sink-forgets-a-departed-table.md).
 
 **Test.** `the_sink_spares_heirs_and_namesakes`, which was seen to fail at the inheriting table. Only the script tests the race.

@@ -16,7 +16,9 @@
 | The sink ends if its schema is dropped | Fixed earlier, and tested by `the_sink_touches_only_its_own_tables`. |
 | The sink ends behind a pooler in transaction mode, or in a LATIN1 database | Not bugs. Its lock needs a session, and such a database cannot hold the text. The manual names both. |
 | The sink ends when rows trade a value under foreign keys | [Fixed](../bugs/sink-ends-at-a-foreign-key.md). |
-| The sink ends at a foreign key between its tables | [Fixed](../bugs/sink-writes-parents-too-early.md), but for `RESTRICT`. |
+| The sink ends at a foreign key between its tables | [Fixed](../bugs/sink-writes-parents-too-early.md). |
+| A key's action deletes or changes rows that the ledger keeps, or `RESTRICT` ends the sink | [Fixed](../bugs/sink-lets-keys-act-on-the-ledgers-rows.md). |
+| A table that returns to the feed overwrites a user's column | [Fixed](../bugs/sink-forgets-a-departed-table.md). |
 | A reload empties an inheriting table, or overwrites a user's column | [Fixed](../bugs/sink-overwrites-heirs-and-namesakes.md). |
 | A freshly loaded sink gets 410 | Fixed earlier, by reading: it searches from the oldest record, or loads again. Not run with foreign records. |
 | A JSON number near the largest `f64` is `malformed` | [Fixed](../bugs/largest-double-is-malformed.md). |

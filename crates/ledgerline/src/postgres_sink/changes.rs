@@ -1,16 +1,18 @@
 //! Writing changed rows, without harm to what the user has added to their table.
 //!
 //! PostgreSQL checks a unique index after each row. So rows that trade values cannot just be updated,
-//! though the index fits both before and after.
+//! though the index fits both before and after. Likewise, a foreign key is checked and acts after each statement.
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use tokio_postgres::Transaction;
 use tokio_postgres::error::{DbError, SqlState};
 
 use super::STATEMENT_BYTES;
+use super::failures::may_pass;
 use super::feed::LastChange;
-use super::foreign_keys::DeferredKey;
+use super::foreign_keys::SuspendedKeys;
 use super::indexes::DroppedIndex;
+use super::references::References;
 use super::statements::{Statements, array_of};
 
 /// Whether the table `$1` has just `$2` columns, and no trigger. A foreign key to it counts as one.
@@ -31,35 +33,57 @@ impl Rows {
         Rows::Changed { deleted: arrays_of(deleted), written: arrays_of(written) }
     }
 
-    /// Rows that are gone go first, as others may have taken their unique values.
+    /// Deletes the rows that are gone, and returns how many there were.
+    async fn delete(
+        &self,
+        transaction: &Transaction<'_>,
+        statements: &Statements<'_>,
+    ) -> Result<u64> {
+        Ok(match self {
+            Rows::Changed { deleted, .. } => {
+                execute(transaction, &statements.delete(), deleted).await?
+            }
+            Rows::All { scratch, .. } => {
+                transaction.execute(&statements.sweep(scratch), &[]).await?
+            }
+        })
+    }
+
+    /// Writes the other rows, and returns how many there were.
     async fn write(
         &self,
         transaction: &mut Transaction<'_>,
         statements: &Statements<'_>,
-    ) -> Result<Option<Collision>> {
+    ) -> Result<Result<u64, Collision>> {
         match self {
-            Rows::Changed { deleted, written } => {
-                execute(transaction, &statements.delete(), deleted).await?;
-                upsert(transaction, statements, written).await
-            }
+            Rows::Changed { written, .. } => upsert(transaction, statements, written).await,
             Rows::All { scratch, arrays } => {
-                transaction.batch_execute(&statements.sweep(scratch)).await?;
                 let read = format!("SELECT json_rows FROM {scratch} WHERE number = $1");
+                let mut count = 0;
                 for number in 1..=*arrays {
                     let array = transaction.query_one(&read, &[&number]).await?.get(0);
-                    if let Some(collision) = upsert(transaction, statements, &[array]).await? {
-                        return Ok(Some(collision));
+                    match upsert(transaction, statements, &[array]).await? {
+                        Ok(written) => count += written,
+                        collided => return Ok(collided),
                     }
                 }
-                transaction.batch_execute(&format!("DROP TABLE {scratch}")).await?;
-                Ok(None)
+                Ok(Ok(count))
             }
         }
     }
 }
 
 /// The error that names an index in which two rows have met.
-type Collision = DbError;
+type Collision = Box<DbError>;
+
+/// Why an attempt to write all tables has to be undone.
+enum Obstacle {
+    /// In the table at this place.
+    Collision(usize, Collision),
+    /// The foreign keys with these ids may have acted on the ledger's rows.
+    Actions(Vec<u32>),
+    Failure(Error),
+}
 
 /// Writes to all these tables.
 ///
@@ -69,37 +93,89 @@ pub(super) async fn apply(
     transaction: &mut Transaction<'_>,
     tables: &[(Statements<'_>, Rows)],
 ) -> Result<()> {
-    let (all, mut dropped) = (Vec::from_iter(tables.iter().map(|table| &table.0)), Vec::new());
-    let mut deferred = Vec::new();
-    'attempts: loop {
+    let all = Vec::from_iter(tables.iter().map(|table| &table.0));
+    let (mut keys, mut indexes) = (SuspendedKeys::new(&all), Vec::new());
+    let mut has_collided = vec![false; tables.len()];
+    loop {
+        let references = References::of(transaction, &all).await?;
+        // A parent goes once its children have left it, unless another row may need its unique value.
+        let deletes_last = |table: usize| references.is_parent(table) && !has_collided[table];
         let mut attempt = transaction.transaction().await?;
-        attempt.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
-        for (statements, rows) in tables {
-            let Some(obstacle) = rows.write(&mut attempt, statements).await.transpose() else {
+        let outcome = write_all(&mut attempt, tables, (&references, &keys), deletes_last).await;
+        let Some(obstacle) = outcome.unwrap_or_else(|error| Some(Obstacle::Failure(error))) else {
+            attempt.commit().await?;
+            break;
+        };
+        attempt.rollback().await?;
+        let error = match obstacle {
+            Obstacle::Collision(table, _) if deletes_last(table) => {
+                has_collided[table] = true;
                 continue;
-            };
-            attempt.rollback().await?;
-            match obstacle {
-                Ok(collision) => {
-                    dropped.push(DroppedIndex::of(transaction, collision, statements, &all).await?)
-                }
-                Err(error) => deferred.push(DeferredKey::of(transaction, error, &all).await?),
             }
-            continue 'attempts;
+            Obstacle::Collision(table, collision) => {
+                let dropped = DroppedIndex::of(transaction, &collision, all[table], &mut keys);
+                if let Some(index) = dropped.await? {
+                    indexes.push(index);
+                    continue;
+                }
+                Error::from(*collision)
+            }
+            Obstacle::Actions(suspects) => {
+                keys.drop(transaction, &suspects).await?;
+                continue;
+            }
+            Obstacle::Failure(error) => {
+                if let Some(cause) =
+                    error.downcast_ref().and_then(tokio_postgres::Error::as_db_error)
+                    && keys.suspend_violated(transaction, cause).await?
+                {
+                    continue;
+                }
+                error
+            }
+        };
+        // An action may have caused it, as by setting a column to null that must not be.
+        let acting = references.acting();
+        if acting.is_empty() || may_pass(&error, true) {
+            return Err(error);
         }
-        attempt.commit().await?;
-        break;
+        keys.drop(transaction, &acting).await?;
     }
-    for index in &dropped {
-        index.act_for_keys(transaction).await?;
-    }
-    for index in &dropped {
+    for index in &indexes {
         index.restore(transaction).await?;
     }
-    for key in &deferred {
-        key.restore(transaction).await?;
+    keys.restore(transaction).await
+}
+
+/// Writes parents before their children, and deletes them after those.
+async fn write_all(
+    attempt: &mut Transaction<'_>,
+    tables: &[(Statements<'_>, Rows)],
+    (references, keys): (&References<'_>, &SuspendedKeys<'_>),
+    deletes_last: impl Fn(usize) -> bool,
+) -> Result<Option<Obstacle>> {
+    attempt.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
+    let (order, mut counts) = (references.parents_first(), vec![0; tables.len()]);
+    let (last, first): (Vec<usize>, _) =
+        order.iter().rev().partition(|table| deletes_last(**table));
+    for table in first {
+        let (statements, rows) = &tables[table];
+        counts[table] += rows.delete(attempt, statements).await?;
     }
-    Ok(())
+    for table in order {
+        let (statements, rows) = &tables[table];
+        match rows.write(attempt, statements).await? {
+            Ok(count) => counts[table] += count,
+            Err(collision) => return Ok(Some(Obstacle::Collision(table, collision))),
+        }
+    }
+    for table in last {
+        let (statements, rows) = &tables[table];
+        counts[table] += rows.delete(attempt, statements).await?;
+    }
+    keys.act(attempt).await?;
+    let suspects = references.suspects(attempt, &counts).await?;
+    Ok((!suspects.is_empty()).then_some(Obstacle::Actions(suspects)))
 }
 
 /// Whether nothing of the user's is lost if rows are deleted from a table with so many of our columns.
@@ -117,15 +193,15 @@ async fn upsert(
     transaction: &mut Transaction<'_>,
     statements: &Statements<'_>,
     arrays: &[String],
-) -> Result<Option<Collision>> {
-    let Some(collision) = update(transaction, statements, arrays).await? else { return Ok(None) };
+) -> Result<Result<u64, Collision>> {
+    let updated = update(transaction, statements, arrays).await?;
     // Deleting a row would lose the user's columns, or cascade into the user's tables.
-    if !is_plain(transaction, &statements.name, statements.table.columns().len()).await? {
-        return Ok(Some(collision));
+    let columns = statements.table.columns().len();
+    if updated.is_ok() || !is_plain(transaction, &statements.name, columns).await? {
+        return Ok(updated);
     }
     execute(transaction, &statements.delete(), arrays).await?;
-    execute(transaction, &statements.insert(), arrays).await?;
-    Ok(None)
+    Ok(Ok(execute(transaction, &statements.insert(), arrays).await?))
 }
 
 /// Changes nothing if two rows collide in an index, and returns that error.
@@ -133,31 +209,32 @@ async fn update(
     transaction: &mut Transaction<'_>,
     statements: &Statements<'_>,
     rows: &[String],
-) -> Result<Option<Collision>> {
+) -> Result<Result<u64, Collision>> {
     if rows.is_empty() {
-        return Ok(None);
+        return Ok(Ok(0));
     }
     let attempt = transaction.transaction().await?;
-    let Err(error) = execute(&attempt, &statements.upsert(), rows).await else {
-        attempt.commit().await?;
-        return Ok(None);
+    let error = match execute(&attempt, &statements.upsert(), rows).await {
+        Ok(count) => return Ok(attempt.commit().await.map(|()| Ok(count))?),
+        Err(error) => error,
     };
     let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
     let collision = error.as_db_error().filter(|cause| collisions.contains(cause.code()));
     let collision = collision.cloned().ok_or(error)?;
     attempt.rollback().await?;
-    Ok(Some(collision))
+    Ok(Err(collision.into()))
 }
 
 async fn execute(
     transaction: &Transaction<'_>,
     statement: &str,
     arrays: &[String],
-) -> Result<(), tokio_postgres::Error> {
+) -> Result<u64, tokio_postgres::Error> {
+    let mut count = 0;
     for array in arrays {
-        transaction.execute(statement, &[array]).await?;
+        count += transaction.execute(statement, &[array]).await?;
     }
-    Ok(())
+    Ok(count)
 }
 
 fn arrays_of(changes: Vec<LastChange>) -> Vec<String> {

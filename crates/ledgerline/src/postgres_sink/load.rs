@@ -84,7 +84,10 @@ impl PostgresSink {
         Refill::finish_all(&mut transaction, refills.into_values()).await?;
         let (founder, epoch, markers) =
             (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
-        let progress = Progress { format: FORMAT, ledger, founder, epoch, markers, tables };
+        let mut departed = widths.clone();
+        departed.retain(|name, _| tables.iter().all(|table| table.name != *name));
+        let progress =
+            Progress { format: FORMAT, ledger, founder, epoch, markers, tables, departed };
         self.commit(transaction, &progress).await.map(|()| progress)
     }
 }

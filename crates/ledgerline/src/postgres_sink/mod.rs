@@ -10,6 +10,7 @@ mod feed;
 mod foreign_keys;
 mod indexes;
 mod load;
+mod references;
 mod refill;
 mod session;
 mod statements;
@@ -61,11 +62,15 @@ struct Progress {
     epoch: Epoch,
     markers: Cursor,
     tables: Vec<Copied>,
+    /// How many columns the sink has given each table that has left the feed.
+    #[serde(default)]
+    departed: BTreeMap<String, usize>,
 }
 
 impl Progress {
     fn widths(&self) -> BTreeMap<String, usize> {
-        self.tables.iter().map(|table| (table.name.clone(), table.columns)).collect()
+        let fed = self.tables.iter().map(|table| (table.name.clone(), table.columns));
+        fed.chain(self.departed.clone()).collect()
     }
 }
 
@@ -213,12 +218,12 @@ impl PostgresSink {
         self.are_own(client, &names).await
     }
 
-    /// Keeps these tables from being dropped or renamed, and says whether the sink has created all.
+    /// Keeps these tables from being dropped, renamed or given keys, and says whether the sink has created all.
     async fn lock_own(&self, transaction: &Transaction<'_>, tables: &[&str]) -> Result<bool> {
         let names = tables.iter().map(|table| self.qualified(table));
         let names = Vec::from_iter(names.chain([self.progress_table()])).join(", ");
         let missing = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_SCHEMA];
-        match transaction.batch_execute(&format!("LOCK {names} IN ACCESS SHARE MODE")).await {
+        match transaction.batch_execute(&format!("LOCK {names} IN ROW EXCLUSIVE MODE")).await {
             Err(error) if error.code().is_some_and(|state| missing.contains(state)) => {
                 return Err(error).context(Passing("a table has been dropped"));
             }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use tokio_postgres::Transaction;
 
 use super::changes::{Rows, apply, is_plain};
-use super::indexes::alter;
+use super::session::alter;
 use super::statements::Statements;
 
 /// A table that is being loaded. One that exists keeps its indexes, views and grants.
@@ -63,6 +63,11 @@ impl<'a> Refill<'a> {
             alterations.extend(closing);
         }
         apply(transaction, &waiting).await?;
+        for (_, rows) in &waiting {
+            if let Rows::All { scratch, .. } = rows {
+                transaction.batch_execute(&format!("DROP TABLE {scratch}")).await?;
+            }
+        }
         for statement in &alterations {
             alter(transaction, statement).await?;
         }

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use ledgerline_security::TlsFiles;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, NoTls, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
@@ -84,4 +85,16 @@ pub(super) async fn keeping_alive<T>(
         done = work => done,
         failed = heartbeats => failed,
     }
+}
+
+/// Alters tables. PostgreSQL refuses that while one has deferred checks, which are then made first.
+pub(super) async fn alter(transaction: &Transaction<'_>, statements: &str) -> Result<()> {
+    let attempt = format!("SAVEPOINT altering; {statements}; RELEASE altering");
+    let again = format!("ROLLBACK TO altering; SET CONSTRAINTS ALL IMMEDIATE; {statements}");
+    Ok(match transaction.batch_execute(&attempt).await {
+        Err(error) if error.code() == Some(&SqlState::OBJECT_IN_USE) => {
+            transaction.batch_execute(&again).await
+        }
+        outcome => outcome,
+    }?)
 }

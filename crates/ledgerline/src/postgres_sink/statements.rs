@@ -56,6 +56,11 @@ impl<'a> Statements<'a> {
         self.table.columns().iter().skip(own).map(name_in_copy).find(|name| existing.contains(name))
     }
 
+    /// Whether the ledger says what this column holds.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.table.columns().iter().any(|column| name_in_copy(column) == name)
+    }
+
     pub fn create(&self) -> String {
         let define = |column: &Column| {
             let constraint = if column.nullable { "" } else { " NOT NULL" };
@@ -126,6 +131,10 @@ impl<'a> Statements<'a> {
     pub fn key(&self) -> String {
         list(self.table.key_columns(), target)
     }
+}
+
+pub(super) fn names_of<'a>(tables: &[&'a Statements<'_>]) -> Vec<&'a str> {
+    tables.iter().map(|table| table.name.as_str()).collect()
 }
 
 fn name_in_copy(column: &Column) -> String {

@@ -28,6 +28,19 @@ struct Memo {
     accounts: Vec<Account>,
 }
 
+/// A row that may refer to another, by its id or by its code.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub code: u32,
+    pub link: Option<u32>,
+}
+
+pub const LINKED: [&str; 3] = ["first", "second", "third"];
+const LINKS: [Table<u32, Link>; 3] = [
+    Table::new(LINKED[0], &["id"]),
+    Table::new(LINKED[1], &["id"]),
+    Table::new(LINKED[2], &["id"]),
+];
 const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 const MEMOS: Table<(u64, String), Memo> = Table::new("memos", &["account", "text"]);
 const SESSIONS: Table<u64, Account> =
@@ -50,6 +63,9 @@ struct Transfer {
     blobs: usize,
     /// It is rejected unless this file exists, so a test can have a replay give other results.
     needs_file: Option<String>,
+    /// Rows to write or delete, each after its table's place in [`LINKS`] and its id.
+    #[serde(default)]
+    edits: Vec<(usize, u32, Option<Link>)>,
 }
 
 impl Event for Transfer {
@@ -65,6 +81,9 @@ impl Event for Transfer {
         if self.memo == "paid" {
             keys.write(EXCLUDED, &0);
         }
+        for (place, id, _) in &self.edits {
+            keys.write(LINKS[*place], id);
+        }
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
@@ -74,6 +93,12 @@ impl Event for Transfer {
         }
         if self.memo == "paid" {
             transaction.put(EXCLUDED, &0, &Account { balance: amount });
+        }
+        for (place, id, row) in &self.edits {
+            match row {
+                Some(row) => transaction.put(LINKS[*place], id, row),
+                None => transaction.delete(LINKS[*place], id),
+            }
         }
         transaction.emit_with_headers(NOTICES, to, &id, &[("payer", from.to_string().as_bytes())]);
         transaction.emit(BLOBS, "", &1);
@@ -114,7 +139,7 @@ pub fn build() -> Application {
         .table(SESSIONS)
         .table(EXCLUDED)
         .table(EXCLUDED_KEY);
-    let stream = tables
+    let stream = (LINKS.into_iter().fold(tables, |tables, table| tables.table(table)))
         .stream::<Transfer>("transfers", 2)
         .once_per_id("transfers", Duration::from_secs(3600));
     stream.output(NOTICES, 3).output(BLOBS, 1).build().unwrap()

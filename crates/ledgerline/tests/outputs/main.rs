@@ -4,6 +4,7 @@
 //! picks the tests whose names hold it.
 
 mod application;
+mod foreign_keys;
 mod histories;
 mod sink;
 mod site;
@@ -54,6 +55,17 @@ const WAVES: [&[Test]; 2] = [
         ("the_sink_touches_only_its_own_tables", None, sink::touch_only_its_own_tables),
         ("the_sink_keeps_what_depends_on_an_index", None, sink::keep_what_depends_on_an_index),
         ("the_sink_honours_foreign_keys_in_a_trade", None, sink::honour_foreign_keys_in_a_trade),
+        ("the_sink_follows_under_random_keys", None, foreign_keys::follow_under_random_keys),
+        (
+            "the_sink_lets_no_key_change_the_ledgers_rows",
+            None,
+            foreign_keys::let_no_key_change_the_ledgers_rows,
+        ),
+        (
+            "the_sink_spares_a_namesake_in_a_table_that_returns",
+            None,
+            sink::spare_a_namesake_in_a_table_that_returns,
+        ),
         ("the_sink_spares_heirs_and_namesakes", None, sink::spare_heirs_and_namesakes),
         ("the_sink_outlasts_the_retention_in_a_load", None, sink::outlast_the_retention_in_a_load),
         ("the_sink_waits_out_outages", None, sink::wait_out_outages),

@@ -75,7 +75,7 @@ pub fn touch_only_its_own_tables(site: &Site) {
     site.control_postgres("stop");
 }
 
-const FORBID_ALTERING: &str = "
+pub const FORBID_ALTERING: &str = "
     CREATE FUNCTION bank.forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'altered'; END $$;
     CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN tag IN ('ALTER TABLE') EXECUTE FUNCTION bank.forbid()";
 
@@ -175,11 +175,9 @@ pub fn honour_foreign_keys_in_a_trade(site: &Site) {
     let add = "ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)";
     site.sql(&format!("ALTER TABLE bank.excluded {add}, {add} DEFERRABLE")).unwrap();
     pay(site, 5, json!({ "from": ACCOUNTS - 1, "to": 2, "amount": 50 }));
-    // None is put off while it might be holding up a cascade.
+    // A cascade into their parent does not keep them from being put off.
     let cascade = "cascades FOREIGN KEY (id) REFERENCES bank.accounts ON DELETE CASCADE";
     site.sql(&format!("ALTER TABLE bank.accounts ADD CONSTRAINT {cascade}")).unwrap();
-    assert!(site.run(&site.sink()).unwrap_err().contains("violates foreign key constraint"));
-    site.sql("ALTER TABLE bank.accounts DROP CONSTRAINT cascades").unwrap();
     tags_after_a_run();
     assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE condeferrable").unwrap(), "2");
 
@@ -215,6 +213,47 @@ pub fn spare_heirs_and_namesakes(site: &Site) {
     let _sink = site.spawn(&site.sink());
     await_log(site, "Rename or drop that column");
     assert_eq!(site.sql("SELECT DISTINCT balance FROM bank.accounts").unwrap(), "5");
+    site.control_postgres("stop");
+}
+
+pub fn spare_a_namesake_in_a_table_that_returns(site: &Site) {
+    site.start("--change-feed accounts,memos");
+    site.start_postgres();
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    // As if the user had added `balance`, and a version then did while the table was out of the feed.
+    let progress = r#"bank."ledgerline.progress""#;
+    let narrow = r#"SET state = replace(state, '"columns":2', '"columns":1')"#;
+    site.sql(&format!("LOCK {progress}; UPDATE {progress} {narrow}")).unwrap();
+    site.sql("UPDATE bank.accounts SET balance = 5").unwrap();
+    let feed = |tables: &[&str]| {
+        let file = site.path("ledger/ledgerline.toml");
+        let settings = fs::read_to_string(&file).unwrap();
+        let old = settings.lines().find(|line| line.starts_with("tables = ")).unwrap();
+        fs::write(&file, settings.replace(old, &format!("tables = {tables:?}"))).unwrap();
+        site.run(&format!("layout apply {CONFIG}")).unwrap();
+    };
+    for (id, table) in (1..).zip(["sessions", "excluded"]) {
+        feed(&["memos", table]);
+        pay(site, id, json!({}));
+        let _sink = site.spawn(&site.sink());
+        eventually("it is loaded", || site.sql(&format!("TABLE bank.{table}")).ok());
+    }
+    feed(&["memos", "accounts"]);
+    let mut sink = site.spawn(&site.sink());
+    pay(site, 3, json!({}));
+    eventually("the sink ends", || {
+        let has_ended = sink.0.try_wait().unwrap();
+        assert_eq!(site.sql("SELECT DISTINCT balance FROM bank.accounts").unwrap(), "5");
+        has_ended
+    });
+    await_log(site, "Rename or drop that column");
+    site.sql("ALTER TABLE bank.accounts ALTER balance DROP NOT NULL").unwrap();
+    site.sql("ALTER TABLE bank.accounts RENAME balance TO mine").unwrap();
+    let _sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    assert_eq!(site.sql("SELECT DISTINCT mine FROM bank.accounts").unwrap(), "5");
     site.control_postgres("stop");
 }
 

@@ -7,8 +7,8 @@ use super::*;
 const STEP: Duration = Duration::from_millis(100);
 const STEPS_PER_EPOCH: u32 = 15;
 
-#[test]
-fn requests_are_answered_however_long_the_epochs_in_flight_take() {
+/// Posts a request at each step, and returns the outcomes that come from the step `first` on.
+fn outcomes_from(first: u32) -> Vec<PostOutcome> {
     let mut bench = Bench::new(1, &[], |setup| {
         (setup.settings.epochs_in_flight, setup.settings.publishes) = (16, false);
     });
@@ -49,8 +49,7 @@ fn requests_are_answered_however_long_the_epochs_in_flight_take() {
                         inputs.push_back(bench.log(lane, batch));
                     }
                     Output::Done(trace) => done = trace.epoch,
-                    // By then the lane has seen how slow its epochs are.
-                    Output::Posted(replies) if step >= 2_000 => {
+                    Output::Posted(replies) if step >= first => {
                         outcomes.extend(replies.into_iter().map(|reply| reply.outcome));
                     }
                     Output::Stop(stop) => panic!("{stop}"),
@@ -59,7 +58,22 @@ fn requests_are_answered_however_long_the_epochs_in_flight_take() {
             }
         }
     }
+    outcomes
+}
+
+#[test]
+fn requests_are_answered_however_long_the_epochs_in_flight_take() {
+    // By then the lane has seen how slow its epochs are.
+    let outcomes = outcomes_from(2_000);
     let answered = outcomes.iter().filter(|it| matches!(it, PostOutcome::Ran { .. })).count();
     let stale = outcomes.iter().filter(|it| **it == PostOutcome::Stale).count();
     assert!(answered > 900 && stale == 0, "{answered} were answered, and {stale} called stale");
+}
+
+/// An expected failure: see the known issues. The grace grows only once a lane has timed slow epochs.
+#[test]
+#[should_panic(expected = "were called stale")]
+fn requests_are_answered_when_epochs_first_become_slow() {
+    let stale = outcomes_from(0).iter().filter(|it| **it == PostOutcome::Stale).count();
+    assert!(stale == 0, "{stale} requests were called stale");
 }

@@ -350,12 +350,19 @@ impl Replica {
     }
 
     fn await_published_from(&mut self, first: usize, epoch: u64) {
-        let deadline = Instant::now() + PATIENCE;
+        assert!(self.sees_published(first, epoch, PATIENCE), "epoch {epoch} is not published");
+    }
+
+    /// Whether the partitions from `first` on are published up to `epoch` within this time.
+    pub fn sees_published(&mut self, first: usize, epoch: u64, patience: Duration) -> bool {
+        let deadline = Instant::now() + patience;
         while self.published[first..].iter().any(|&count| count < epoch * PER_EPOCH) {
-            if let Input::Published(all) = self.heard.recv_deadline(deadline).unwrap().unwrap() {
+            let Ok(input) = self.heard.recv_deadline(deadline) else { return false };
+            if let Input::Published(all) = input.unwrap() {
                 all.iter().for_each(|it| self.published[it.partition.index as usize] = it.count);
             }
         }
+        true
     }
 
     /// Waits for an alert of this kind, and returns its message.

@@ -149,11 +149,36 @@ fn a_partition_that_is_far_behind_goes_on_without_the_store() {
     replica.publish(1..21, true);
     ledger.checkpoint(10);
     replica.publishing.checkpointed(Epoch(10));
+    take_store_away(&ledger);
+    ledger.kafka.restart();
+    ledger.assert_holds(1..21);
+}
+
+/// An expected failure: see the known issues. A node's copies of its results end with its process.
+#[test]
+#[should_panic(expected = "the results wait for the store")]
+fn results_from_before_a_restart_go_on_without_the_store() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    ledger.kafka.kill_broker(0);
+    let replica = ledger.cramped_replica();
+    replica.publish(1..11, true);
+    ledger.checkpoint(10);
+    replica.publishing.checkpointed(Epoch(10));
+    drop(replica);
+    let mut replica = ledger.cramped_replica();
+    replica.publish(11..13, true);
+    take_store_away(&ledger);
+    ledger.kafka.restart();
+    let is_published = replica.sees_published(0, 12, Duration::from_secs(15));
+    // A cluster that is dropped in a panic keeps its folder.
+    drop((replica, ledger));
+    assert!(is_published, "the results wait for the store");
+}
+
+fn take_store_away(ledger: &Ledger) {
     let store = ledger.kafka.dir().join("store");
     fs::rename(&store, store.with_extension("away")).unwrap();
     fs::write(store, "a file in place of the folder fails every request").unwrap();
-    ledger.kafka.restart();
-    ledger.assert_holds(1..21);
 }
 
 #[test]

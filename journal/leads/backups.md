@@ -20,7 +20,7 @@
 | A repeated `init --from` takes unreadable tables for the same ones. | Not begun. |
 | A failed `local up --from-backup` deletes the heir's token. | Tried and failed to reproduce: too large a `memory_mib` does not keep the nodes from starting. It is real by the code, and the refusal names the file to delete. |
 | The archive stays if a node restarts after the report is removed. | Fixed earlier: every archiver begins by looking for pieces. |
-| `status` shows `WAITING` events after a restore onto Kafka. | Reading showed no cause. A reproduction was not begun. |
+| `status` shows `WAITING` events after a restore onto Kafka. | Reading showed no cause. It did not show after a takeover onto new topics, or onto the same sources with `--start export`, tried once each. |
 | One node's `retention_mib` or `allow_event_loss_*` acts on the whole ledger. | [Fixed earlier](../ledger-settings.md). |
 | A stale `--balance` turns the registry off. | [Fixed earlier](../bugs/a-balance-undoes-changes.md), by its entry. |
 | A restore into an empty folder gets the default idempotency window. | [Fixed earlier](../bugs/a-restore-forgets-the-retention.md). |
@@ -28,14 +28,14 @@
 | A restart resets the count for `posted_backlog_events`. | Not begun. |
 | One slow listing pauses the retention for up to an hour. | [Fixed](../bugs/one-slow-listing-pauses-the-retention.md) for a retention of under an hour. A longer one is hardly affected. |
 | A lost index segment stops the retention. | Not begun. By the code it warns, and keeps the records. |
-| An idle ledger deletes no records past their retention. | Not begun. It now takes a turn every ten minutes, but only a checkpoint moves the cut, so the records stay. |
+| An idle ledger deletes no records past their retention. | Not begun. It now takes a turn every ten minutes, but only a checkpoint moves the cut, so the records stay. It has an expected failure. |
 | Two copies that are restored in the same second share a leader epoch. | [Impossible](../bugs/small-holes-in-failing-over.md) while a restore only reads the backup. It has no expected failure, since one would depend on timing. |
 | A copy of a backup's last state renews the lease. | Impossible by its files, which are the original's. It has an expected failure. |
 | An older copy that is mounted under a running follower renews the lease. | Not begun. It needs more requests for each renewal. |
 | A paused follower stores one file after a fence. | Impossible: a store cannot make one write depend on another file. Readers ignore it. |
 | Over 16,384 future times get right ones refused. | [Impossible](../bugs/wrong-clock-refuses-right-times.md) in bounded memory. It has an expected failure. |
 | One wrong clock of two refuses right times. | [Fixed earlier](../bugs/wrong-clock-refuses-right-times.md), by its entry: the node answers 503, and clients go elsewhere. |
-| Requests end as unknown when epochs first become very slow. | Not begun. [A retry with the same key gets the answer](../bugs/slow-epochs-make-every-post-stale.md). |
+| Requests end as unknown when epochs first become very slow. | Not begun. [A retry with the same key gets the answer](../bugs/slow-epochs-make-every-post-stale.md). It has an expected failure. |
 | A backup gets a gap if archiving takes over 15 s. | Fixed earlier: the log waits 300 s beyond the next checkpoint. The archive's 12 hours are a documented limit. |
 | Two moments around accepted changes and an index's switch cannot be restored. | Not begun. |
-| `backup lost-events` gives no native offsets, and may list a refused batch. | Not begun. Both need a replay. |
+| `backup lost-events` gives no native offsets, and may list a refused batch. | Not begun. Both need a replay. The second has an expected failure. |

@@ -27,7 +27,7 @@
 | The offset of the newest timestamp, and deleting a group | Not bugs. librdkafka 2.17 reports both as unsupported at once. Reading that code found [another bug](../bugs/unreadable-group-is-called-dead.md). |
 | librdkafka lists each group several times | Open. In 2.17 `list_consumer_groups` lists it once, and the deprecated `list_groups` four times. No request says which of a node's ids it is meant for. A fix needs a port for each id, or one id, which [slows producers](../kafka-server.md#several-broker-ids-for-a-node). |
 | franz-go's failover settings fail at a slow ledger | [Fixed](../bugs/franz-go-cannot-wait-for-a-slow-ledger.md). |
-| Clients lose a ledger whose nodes are all replaced at once | Reproduced: a busy and an idle librdkafka producer that knew only the old addresses delivered nothing for 15 s. Not fixed. A leaving node names its successors, but only to clients that ask in time, and a broker cannot call a client. The guide says to move clients first. |
+| Clients lose a ledger whose nodes are all replaced at once | Reproduced: a busy and an idle librdkafka producer that knew only the old addresses delivered nothing for 15 s. Not fixed. A leaving node names its successors, but only to clients that ask in time, and a broker cannot call a client. The guide says to move clients first. It has an expected failure. |
 | Default clients wait 20 to 60 s for a silent node | Impossible from our side. The wait is the client's own timeout, at a node that can send nothing. |
 | A stored batch of over 256 MiB raises no alert | Fixed earlier: `a_batch_too_large_to_fetch_holds_only_its_partition_until_it_is_skipped`. |
 | A slow link between two brokers is not named | Not begun. It would be a feature. |

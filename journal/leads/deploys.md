@@ -11,7 +11,7 @@
 | A founding that was ruled and never carried out blocks a later one. | No loss, by reading. A founding on all three servers needs no permission. One on two that contradicts the ruling must wait for the third, as they cannot know that the first never happened. |
 | The index of kept payloads fills in an outage of the store. | Not begun. It is a real [bound on memory](../store-outages.md), at which events wait for the store. |
 | Newcomers do not check the mesh's TLS. | [Fixed earlier](../bugs/wrong-mesh-address-stalls-a-resize.md). |
-| Newcomers do not check that they reach the log servers. | Not begun. By reading, it is real: nothing tries those links before the approval. A new shard that reaches none would stall the ledger until that is mended. |
+| Newcomers do not check that they reach the log servers. | Not begun. Nothing tries those links before the approval, so a new shard that reaches none stalls the ledger. `new_shard_without_log_servers_stalls` is the expected failure. |
 | A new variant in a key fails old handlers. | Not a bug: the activation refused that version. |
 | A sink of the old build exits at `version activate`. | Not begun. |
 | A resize parts two unlinked replicas. | [Fixed](../bugs/resize-parts-unlinked-replicas.md). |

@@ -24,5 +24,5 @@
 | A registry gets no grace for ten minutes after a rejection | [The wait now grows back](../bugs/an-unknown-schema-id-holds-its-partition-again-and-again.md). All of it at once was tried before, and stalled partitions. |
 | A result whose schema lacks a field is published without it | [Impossible](../bugs/schemas-drop-members.md): the schema has no place for it. A header has the whole value. |
 | A cut copy of an exported CSV file loads | [Impossible](../what-cannot-be-told-apart.md#a-cut-copy-of-a-csv-file). It keeps its expected failure. |
-| Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has no expected failure. |
+| Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has an expected failure. |
 | Results wait behind a stuck high watermark | [Fixed earlier](../bugs/results-waited-though-kafka-ran.md), unless the broker has forgotten the producer. That now has an expected failure. |

@@ -13,7 +13,7 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | Slices are progress by the replica's own count (ab0a1302). | Rightly loosened | The old check counted payloads on the mesh, and the exchange puts none there that stay within a shard. A check that fails if the count exceeds the batch's transactions is written, not adopted. |
 | Added lanes are not owed while two of five log servers are lost (fc1b0a0e). | Rightly loosened | Such a lane would commit on two disks. `a_lane_of_five_copies_is_added_only_if_it_will_commit_on_three_disks` forbids what the old check demanded. All events are still owed. By reading. |
 | The drain before rest had no bound (13bfda3f). | Replaced | The patience begins anew only for new events, and at most once for each without a result. The suite's 164 seeds with `--small-limits` pass. |
-| One doubt excuses every founding of a run. | Written, not adopted | The replacement excuses none once all log servers count again. It passed the 164 seeds with `--small-limits`, but affects all. |
+| One doubt excused every founding of a run. | Replaced | Earlier doubts excuse none once all log servers run and count again, unless a lane is still to be created. |
 | A firing timer is progress while a replica catches up. | Written, not adopted | In the replacement, firings count only once every replica has run the earlier ones. It passed the seeds for timers, outputs and indexes. Those for scopes did not run. |
 | Any replica's backpressure excuses every goal. | Written, not adopted | In the replacement, that replica must lead a lane or be behind. It ran on 1,440 seeds, but affects all. |
 | Simulated producers lost their back-off (09894f66). | Left as it is | That changed the load and no check: the ledger gets more copies. Producers also get more tries. The old load is not shown to be wrong. |

@@ -186,6 +186,7 @@ async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
         world.apply_all(remedies);
     });
     reach("the log servers' return", async || log_servers_left(&[]).await).await;
+    world(World::settle_doubts);
     lose_log_servers(fates).await;
 }
 

@@ -85,6 +85,13 @@ async fn restart(index: usize) {
     });
 }
 
+/// The run's totals when every log server last counted. Those doubts excuse no later founding.
+#[derive(Default)]
+pub struct Settled {
+    doubts: u32,
+    foundings: u64,
+}
+
 impl Machine {
     pub fn lose_memory(&mut self) {
         self.doubts += 1;
@@ -97,7 +104,25 @@ impl Machine {
 impl World {
     /// Whether any log server may have been unable to prove its disk whole.
     pub(super) fn has_doubts(&self) -> bool {
-        self.machines.iter().any(|it| !it.is_node() && it.doubts > 0)
+        self.doubts() > 0
+    }
+
+    fn doubts(&self) -> u32 {
+        self.machines.iter().filter(|it| !it.is_node()).map(|it| it.doubts).sum()
+    }
+
+    /// Call this when the log servers have just said that they count. It settles nothing while one is
+    /// away or stopping, or a lane is still to be created.
+    pub(super) fn settle_doubts(&mut self) {
+        self.check_foundings();
+        let stays = |it: &Machine| {
+            let runs = it.process.as_ref().is_some_and(|process| !process.is_asked_to_end);
+            runs && it.downs == 0 && !it.is_doomed
+        };
+        if self.machines.iter().all(|it| it.is_node() || stays(it)) && !self.adds_lanes() {
+            self.settled =
+                Settled { doubts: self.doubts(), foundings: self.witness.count(RESUMED) };
+        }
     }
 
     /// A copy has nothing to prove until it has taken part, so a lane's creation may need a second founding.
@@ -107,7 +132,8 @@ impl World {
 
     /// A founding makes the ledger wait for every node and for Kafka, so it needs a cause.
     pub(super) fn check_foundings(&self) {
-        if self.witness.has_noted(RESUMED) && !self.has_doubts() {
+        let Settled { doubts, foundings } = self.settled;
+        if self.witness.count(RESUMED) > foundings && self.doubts() == doubts {
             self.fail(
                 Promise::Progress,
                 "a lane was founded again, with every proof at hand".into(),

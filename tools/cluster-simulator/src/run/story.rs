@@ -109,6 +109,7 @@ pub async fn weather_storm(scenario: &'static Scenario) {
 async fn do_without_replicas(scenario: &'static Scenario) {
     // A log server that has restarted counts only once it has caught up.
     reach("the log servers' return", async || log_servers_left(&[]).await).await;
+    world(World::settle_doubts);
     let (lost, remedies) =
         world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
     let giving_up = tokio::spawn(operator::go_on_without_replicas(lost.clone()));
@@ -139,6 +140,7 @@ async fn do_without_replicas(scenario: &'static Scenario) {
 
 async fn finish(scenario: &'static Scenario) {
     reach("catching up", async || catching_up_left().await + log_servers_left(&[]).await).await;
+    world(World::settle_doubts);
     if scenario.has_backup {
         backup::calm_down(scenario).await;
     }
@@ -264,7 +266,7 @@ impl World {
     }
 
     /// Whether the next reconfiguration needs a lane that no layout has had.
-    fn adds_lanes(&self) -> bool {
+    pub(super) fn adds_lanes(&self) -> bool {
         let lanes = self.scenario.shapes.iter().map(|it| it.lanes.unwrap_or(self.scenario.lanes));
         lanes.clone().nth(self.configuration + 1) > lanes.take(self.configuration + 1).max()
     }

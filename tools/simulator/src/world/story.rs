@@ -8,6 +8,7 @@
 //!
 //! In the liveness mode, the replicas that step 2 loses never come back. See `liveness.rs`.
 
+use std::cell::Cell;
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -138,17 +139,24 @@ impl World<'_> {
     }
 
     fn finish(&mut self) -> Verdict {
-        // Firings keep the newest epoch moving, so each is a step. Scripts schedule only so many.
+        // Firings keep the newest epoch moving, so they are steps. Scripts schedule only so many.
+        // They count only once every replica has run the earlier ones, so none can hide behind them.
         // Clients' events would count too, so no traffic may be planned during this goal.
         // The fastest replica may draw ahead in the epochs that are ordered already, so those are
         // owed from the start.
         let reports = self.processes.iter().flatten().map(|process| process.replica.report());
         let ordered = reports.map(|report| report.begun).max().unwrap_or_default();
+        let progress = |world: &World| (world.history.next_id(), world.history.newest_epoch());
+        let counted = Cell::new(progress(self));
         self.reach("catching up", |world| match world.catching_up_left() {
             0 => 0,
             _ => {
+                let (events, epoch) = counted.get();
+                if world.history.next_id() > events && world.replay_left(epoch) == 0 {
+                    counted.set(progress(world));
+                }
                 world.catching_up_with(ordered.max(world.history.newest_epoch()))
-                    + ((MOST_EVENTS - world.history.next_id() as u64) << 40)
+                    + ((MOST_EVENTS - counted.get().0 as u64) << 40)
             }
         })?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));

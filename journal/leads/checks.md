@@ -15,7 +15,7 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | The drain before rest had no bound (13bfda3f). | Replaced | The patience begins anew only for new events, and at most once for each without a result. The suite's 164 seeds with `--small-limits` pass. |
 | One doubt excused every founding of a run. | Replaced | Earlier doubts excuse none once all log servers run and count again, unless a lane is still to be created. |
 | A firing timer was progress while a replica catches up. | Replaced | Firings count only once every replica has run the earlier ones. |
-| Any replica's backpressure excuses every goal. | Written, not adopted | In the replacement, that replica must lead a lane or be behind. It ran on 1,440 seeds, but affects all. |
+| Any replica's backpressure excused every goal. | Replaced | That replica must now lead a lane or be behind. |
 | Simulated producers lost their back-off (09894f66). | Left as it is | That changed the load and no check: the ledger gets more copies. Producers also get more tries. The old load is not shown to be wrong. |
 | Runs with an index on texts had no large rows (ab0a1302). | Replaced | Notes of 20,000 bytes cannot be in an entry of 1,024. These runs now start with 500 notes of 950 bytes, and run short of memory again. Seeds 33, 37, 39, 69 and 88 draw that, and pass. |
 | Java's consumer may be rewound after a power cut (df1843e8). | Replaced, by bbcd50d4 | It may go back only to what it had committed. Not run again. |

@@ -285,10 +285,7 @@ impl World<'_> {
         loop {
             self.pass(GLANCE)?;
             self.note_slices();
-            let is_held = self
-                .live_processes()
-                .into_iter()
-                .any(|id| self.process(id).replica.report().backpressure);
+            let is_held = self.is_held_back();
             let awaits_store =
                 is_held || left(self) <= self.snapshots_left() + self.reconfigurations_left();
             if is_held {
@@ -323,6 +320,16 @@ impl World<'_> {
                 ),
             }
         }
+    }
+
+    /// Backpressure delays a goal only at a replica that leads a lane, or has epochs yet to run.
+    fn is_held_back(&mut self) -> bool {
+        let newest = self.history.newest_epoch();
+        self.live_processes().into_iter().any(|id| {
+            let report = self.process(id).replica.report();
+            let is_behind = !report.caught_up || report.done < report.begun.max(newest);
+            report.backpressure && (is_behind || !report.leading_lanes.is_empty())
+        })
     }
 
     /// A slice has at least one new outcome of its batch, so any beyond that many are no progress.

@@ -31,7 +31,7 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | Five "followers overtaken" in 50 seeds, and no longer in 20. | Written, not adopted | At 07029435 the first 20 have 9 in each mode. The same holds. |
 | `every_flipped_truncated_…` deletes the second copies. | Replaced | A second test damages every file beside its copies, and the copies too. |
 | A silent node passed for one without alerts in `lost_disks`. | Replaced | Every node must answer. Its three tests pass. |
-| The audit's loop over checkpoints has no cap. | Written, not adopted | The replacement fails after eight rounds without a new result. It passed the 164 seeds with `--small-limits`, but affects all. An endless loop already fails at the limit of 300 CPU-seconds. |
+| The audit's loop over checkpoints had no cap. | Replaced | It fails after eight rounds in a row without a new result. |
 | d269f76e, corrupt results | Rightly loosened | With a whole copy, no hold is due. A new test has the old fault, and demands every result. |
 | d269f76e, wiped answers | Rightly changed | The fault is harsher, and no assertion changed. A surviving copy would undo the wipe. By reading. |
 | `sweep-seeds.sh` has two more modes. | Not loosened | No check or mode is gone. But a seed of real nodes now draws other flags, so replay an older failure by its printed flags. Each older entry of that list gets a twelfth of the seeds, and no longer a tenth. |

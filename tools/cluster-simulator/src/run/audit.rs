@@ -21,15 +21,23 @@ use super::{World, backup, world};
 const MOMENTS: usize = 10;
 /// How many of the newest checkpoints must be whole at any moment.
 const KEPT_CHECKPOINTS: usize = 3;
+/// How often in a row the audit may find a newer checkpoint that has no new result.
+const MOST_EMPTY_ROUNDS: u32 = 8;
 
 pub async fn check(scenario: &'static Scenario) {
     let fail = |promise, error| world(|world| world.fail(promise, format!("{error:#}")));
     // Requests whose clients gave up may still be running, and a newer checkpoint then has their results.
     let (manifests, mut taken) = (|| Some(world(|world| world.bucket.past.len())), None);
-    let mut counts = BTreeMap::new();
+    let (mut counts, mut empty_rounds) = (BTreeMap::new(), 0);
     while std::mem::replace(&mut taken, manifests()) != taken {
+        if empty_rounds == MOST_EMPTY_ROUNDS {
+            let evidence = "checkpoints keep coming with no new result";
+            world(|world| world.fail(Promise::Conduct, evidence.into()));
+        }
+        let before: u64 = counts.values().sum();
         let results = take_saved_results(scenario, &mut counts).await;
         results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
+        empty_rounds = if counts.values().sum::<u64>() > before { 0 } else { empty_rounds + 1 };
         reach("publishing what the last checkpoint holds", work_left).await;
     }
 

@@ -1,7 +1,7 @@
 # Loosened checks, fixes without tests, and failed runs
 
-A model judged each of these. No stricter check showed a bug of the ledger. Another model read the replacements, and found them as strict, but for one: a run
-without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or have a clock leap.
+A model judged each of these. No stricter check showed a bug of the ledger. Another model read the replacements, and found them as strict, but for the excuse of
+`REQUEST_TIMED_OUT`, which has since been narrowed. No second model has read that, or today's checks of foundings, firings, backpressure and the audit's rounds.
 "Written, not adopted" means that the check is still as loose as it was.
 
 ## Loosened checks
@@ -69,4 +69,4 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | A change of lanes outlasted the keys' window. | That is [the test's own guard](../bugs/key-outlives-its-window-in-a-test.md), and no wrong answer. Why it took so long is unknown. |
 | Tests that fail on a starved machine | Not begun. [The earlier record](../runs/unexplained-failures.md) stands, including the 6 MiB by which `heavy` kept its bound. |
 | `simulate 149 --indexes --reconfigure --resends` stalled on catching up, at 07029435. | The check was wrong. Every replica finished an epoch at least every 15.3 s, but the fastest drew ahead in 16 slow epochs that were ordered already. Those are now owed from the start. The seed takes the same course, and passes. |
-| New: seeds 16, 18, 27 and 44 of `--native --without-faults` got `REQUEST_TIMED_OUT`. | The check was wrong. In 27 and 44, a reconfiguration stopped epochs for 2.6 and 2.3 s, and 2 s are a stall. In 16 and 18, a node's clock had just leapt by a year. Runs with either may now get that answer. |
+| New: seeds 16, 18, 27 and 44 of `--native --without-faults` got `REQUEST_TIMED_OUT`. | The check was wrong. In 27 and 44, a reconfiguration stopped epochs for 2.6 and 2.3 s, and 2 s are a stall. In 16 and 18, a node's clock had just leapt by a year. That answer is now excused from a switch's approval until 5 s after it, and for 5 s after a leap. Seeds 0 to 47 pass. |

@@ -8,7 +8,7 @@ use ledgerline_simulator::shared::millis;
 
 use super::disks::{damage_state_store, replace_folder};
 use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE, ZONES};
-use super::{World, after};
+use super::{STALL_AFTERMATH, World, after};
 
 const LONGEST_LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -162,6 +162,8 @@ impl World {
         self.witness.say(format_args!("=== the clock of {} leaps {leap:?}", self.name_of(node)));
         self.note("clock leaps");
         self.history.times.leaps += 1;
+        // A node cannot tell a leap of its clock from a long wait.
+        self.stall_excused_until = self.stall_excused_until.max(os::now() + STALL_AFTERMATH);
         os::with_machine(self.machines[node].id, |it| it.monotonic_clock_lead += leap);
     }
 

@@ -40,6 +40,8 @@ use crate::Arguments;
 const MOST_CPU_SECONDS: u64 = 300;
 /// Nothing that the world answers at all takes longer than this.
 const LONGEST_DELAY: Duration = millis(1_500);
+/// For how long after a switch of configurations, or a clock's leap, a client may hear of a stall.
+const STALL_AFTERMATH: Duration = millis(5_000);
 
 pub struct World {
     scenario: &'static Scenario,
@@ -58,6 +60,8 @@ pub struct World {
     history: History,
     /// Which of the scenario's configurations is known to have begun.
     configuration: usize,
+    /// Until when a switch of configurations, or a clock's leap, excuses a stall.
+    stall_excused_until: Duration,
 }
 
 thread_local!(static WORLD: RefCell<Option<World>> = const { RefCell::new(None) });
@@ -96,6 +100,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             clients: Clients::default(),
             history,
             configuration: 0,
+            stall_excused_until: Duration::ZERO,
         }));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("the world's runtime starts").block_on(story::tell());
@@ -121,6 +126,10 @@ impl World {
 
     fn note(&self, what: &'static str) {
         self.witness.note(what);
+    }
+
+    fn may_stall(&self) -> bool {
+        self.scenario.may_stall || os::now() < self.stall_excused_until
     }
 
     fn in_storm(&mut self, percent: u64) -> bool {

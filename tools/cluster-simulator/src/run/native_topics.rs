@@ -80,14 +80,14 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
             // A node may not have the stream's version yet, or may ask for a batch again after a
             // stall. No other refusal has a cause here.
             let pass = [ResponseError::UnknownTopicOrPartition, ResponseError::RequestTimedOut];
-            let pass = if world(|world| world.scenario.may_stall) { &pass[..] } else { &pass[..1] };
+            let pass = if world(|world| world.may_stall()) { &pass[..] } else { &pass[..1] };
             if !is_success(answer.error_code, pass) {
                 break;
             }
             let (events, first) = (batches[acknowledged], answer.base_offset.cast_unsigned());
             world(|world| {
                 world.note("produced batches acknowledged");
-                if !world.scenario.may_stall {
+                if !world.may_stall() {
                     world.note("batches that may not time out");
                 }
                 let verdict = world.history.numbered(events, first);

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use super::clients::success_of;
 use super::machines::Role;
 use super::scenario::Scenario;
-use super::{World, world};
+use super::{STALL_AFTERMATH, World, world};
 
 const POLL_INTERVAL: Duration = millis(100);
 const HOLDS_INTERVAL: Duration = millis(700);
@@ -147,6 +147,10 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             let proposed = patiently(propose).await?.configuration();
             world(World::prompt_nodes);
             a_while(world(|world| world.dice.pick(&[millis(10), millis(1_500)]))).await;
+            if verdict == Verdict::Approved {
+                // A switch can take seconds.
+                world(|world| world.stall_excused_until = Duration::MAX);
+            }
             patiently(|| store.decide(proposed, verdict)).await?;
             world(World::prompt_nodes);
         }
@@ -157,6 +161,7 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
         }
         world(|world| {
             world.configuration = number;
+            world.stall_excused_until = os::now() + STALL_AFTERMATH;
             world.note(if upgrades { "versions activated" } else { "layouts changed" });
             match proposal.identity.layout.lanes.cmp(&running.layout.lanes) {
                 Ordering::Greater => world.note("lanes added"),

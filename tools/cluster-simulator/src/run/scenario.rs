@@ -51,7 +51,7 @@ pub struct Scenario {
     pub brokers: usize,
     /// Whether the nodes take events from Kafka clients themselves.
     pub has_native_topics: bool,
-    /// Whether a fault, a flaw or a reconfiguration may stall the ledger.
+    /// Whether a fault or a flaw may stall the ledger at any time.
     pub may_stall: bool,
     /// How many partitions each stream of the first version starts with.
     pub partitions: Vec<u32>,
@@ -95,8 +95,6 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
-        // A switch can take seconds, and a node cannot tell a leap of its clock from a long wait.
-        scenario.may_stall |= scenario.shapes.len() > 1 || scenario.lifetime.is_some();
         scenario.workload.has_pages = arguments.pages;
         if arguments.indexes {
             scenario.workload.add_indexes(seed);

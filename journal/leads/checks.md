@@ -1,7 +1,7 @@
 # Loosened checks, fixes without tests, and failed runs
 
-A model judged each of these. No stricter check showed a bug of the ledger. Another model read the replacements, and found them as strict, but for one: a run
-without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or have a clock leap.
+A model judged each of these. No stricter check showed a bug of the ledger. Another model read the replacements, and found them as strict, but for the excuse of
+`REQUEST_TIMED_OUT`, which has since been narrowed. No second model has read that, or today's checks of foundings, firings, backpressure and the audit's rounds.
 "Written, not adopted" means that the check is still as loose as it was.
 
 ## Loosened checks
@@ -13,9 +13,9 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | Slices are progress by the replica's own count (ab0a1302). | Rightly loosened | The old check counted payloads on the mesh, and the exchange puts none there that stay within a shard. A check that fails if the count exceeds the batch's transactions is written, not adopted. |
 | Added lanes are not owed while two of five log servers are lost (fc1b0a0e). | Rightly loosened | Such a lane would commit on two disks. `a_lane_of_five_copies_is_added_only_if_it_will_commit_on_three_disks` forbids what the old check demanded. All events are still owed. By reading. |
 | The drain before rest had no bound (13bfda3f). | Replaced | The patience begins anew only for new events, and at most once for each without a result. The suite's 164 seeds with `--small-limits` pass. |
-| One doubt excuses every founding of a run. | Written, not adopted | The replacement excuses none once all log servers count again. It passed the 164 seeds with `--small-limits`, but affects all. |
-| A firing timer is progress while a replica catches up. | Written, not adopted | In the replacement, firings count only once every replica has run the earlier ones. It passed the seeds for timers, outputs and indexes. Those for scopes did not run. |
-| Any replica's backpressure excuses every goal. | Written, not adopted | In the replacement, that replica must lead a lane or be behind. It ran on 1,440 seeds, but affects all. |
+| One doubt excused every founding of a run. | Replaced | Earlier doubts excuse none once all log servers run and count again, unless a lane is still to be created. |
+| A firing timer was progress while a replica catches up. | Replaced | Firings count only once every replica has run the earlier ones. |
+| Any replica's backpressure excused every goal. | Replaced | That replica must now lead a lane or be behind. |
 | Simulated producers lost their back-off (09894f66). | Left as it is | That changed the load and no check: the ledger gets more copies. Producers also get more tries. The old load is not shown to be wrong. |
 | Runs with an index on texts had no large rows (ab0a1302). | Replaced | Notes of 20,000 bytes cannot be in an entry of 1,024. These runs now start with 500 notes of 950 bytes, and run short of memory again. Seeds 33, 37, 39, 69 and 88 draw that, and pass. |
 | Java's consumer may be rewound after a power cut (df1843e8). | Replaced, by bbcd50d4 | It may go back only to what it had committed. Not run again. |
@@ -31,7 +31,7 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | Five "followers overtaken" in 50 seeds, and no longer in 20. | Written, not adopted | At 07029435 the first 20 have 9 in each mode. The same holds. |
 | `every_flipped_truncated_…` deletes the second copies. | Replaced | A second test damages every file beside its copies, and the copies too. |
 | A silent node passed for one without alerts in `lost_disks`. | Replaced | Every node must answer. Its three tests pass. |
-| The audit's loop over checkpoints has no cap. | Written, not adopted | The replacement fails after eight rounds without a new result. It passed the 164 seeds with `--small-limits`, but affects all. An endless loop already fails at the limit of 300 CPU-seconds. |
+| The audit's loop over checkpoints had no cap. | Replaced | It fails after eight rounds in a row without a new result. |
 | d269f76e, corrupt results | Rightly loosened | With a whole copy, no hold is due. A new test has the old fault, and demands every result. |
 | d269f76e, wiped answers | Rightly changed | The fault is harsher, and no assertion changed. A surviving copy would undo the wipe. By reading. |
 | `sweep-seeds.sh` has two more modes. | Not loosened | No check or mode is gone. But a seed of real nodes now draws other flags, so replay an older failure by its printed flags. Each older entry of that list gets a twelfth of the seeds, and no longer a tenth. |
@@ -69,4 +69,4 @@ without faults excuses `REQUEST_TIMED_OUT` throughout, if it may reconfigure or 
 | A change of lanes outlasted the keys' window. | That is [the test's own guard](../bugs/key-outlives-its-window-in-a-test.md), and no wrong answer. Why it took so long is unknown. |
 | Tests that fail on a starved machine | Not begun. [The earlier record](../runs/unexplained-failures.md) stands, including the 6 MiB by which `heavy` kept its bound. |
 | `simulate 149 --indexes --reconfigure --resends` stalled on catching up, at 07029435. | The check was wrong. Every replica finished an epoch at least every 15.3 s, but the fastest drew ahead in 16 slow epochs that were ordered already. Those are now owed from the start. The seed takes the same course, and passes. |
-| New: seeds 16, 18, 27 and 44 of `--native --without-faults` got `REQUEST_TIMED_OUT`. | The check was wrong. In 27 and 44, a reconfiguration stopped epochs for 2.6 and 2.3 s, and 2 s are a stall. In 16 and 18, a node's clock had just leapt by a year. Runs with either may now get that answer. |
+| New: seeds 16, 18, 27 and 44 of `--native --without-faults` got `REQUEST_TIMED_OUT`. | The check was wrong. In 27 and 44, a reconfiguration stopped epochs for 2.6 and 2.3 s, and 2 s are a stall. In 16 and 18, a node's clock had just leapt by a year. That answer is now excused from a switch's approval until 5 s after it, and for 5 s after a leap. Seeds 0 to 47 pass. |

@@ -28,7 +28,7 @@
 | A registry gets no grace for ten minutes after a rejection | [The wait now grows back](../bugs/an-unknown-schema-id-holds-its-partition-again-and-again.md). All of it at once was tried before, and stalled partitions. |
 | A result whose schema lacks a field is published without it | [Impossible](../bugs/schemas-drop-members.md): the schema has no place for it. A header has the whole value. |
 | A cut copy of an exported CSV file loads | [Impossible](../what-cannot-be-told-apart.md#a-cut-copy-of-a-csv-file). It keeps its expected failure. |
-| Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has no expected failure. |
+| Results from before a restart wait for the checkpoint store | Not begun: it needs copies that outlast the process, which is a new stored format. It has an expected failure. |
 | Results wait behind a stuck high watermark | [Fixed earlier](../bugs/results-waited-though-kafka-ran.md), unless the broker has forgotten the producer. That now has an expected failure. |
 | Enqueued events show as decades overdue after a load | [Fixed](../bugs/loaded-events-are-decades-overdue.md). |
 | Three rare kinds of event that 0.2.0 applied are `malformed` | [One is fixed, and two have upgrade steps](../bugs/rare-schemas-became-malformed.md). |

@@ -277,6 +277,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The moments after a hotfix could not be restored](hotfix-makes-moments-unrestorable.md)
 - [Records lost the ledger's headers over HTTP](http-hides-headers.md)
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
+- [An HTTP reader skipped records that a power cut of Kafka had moved](http-reader-skips-moved-records.md)
+- [Another writer's records gave an empty page, though records followed](foreign-records-give-an-empty-page.md)
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
 - [One slow listing paused a short retention for minutes](one-slow-listing-pauses-the-retention.md)

@@ -36,7 +36,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::brokers::{Brokers, Timings};
 use self::lag::{Lag, Monitor};
 pub use self::lost_disk::give_up_disks;
-use self::results::{Destinations, Publishing};
+use self::results::{Destinations, Publishing, Signer};
 pub use self::results::{LastResult, LocalCopies, Provenance, Published};
 pub use self::sources::skip_arguments;
 use self::sources::{Coordinators, Landmarks, Sources, Wishes};
@@ -52,7 +52,7 @@ use self::trim::Trimmer;
 pub struct KafkaLog {
     client: Client,
     config: KafkaConfig,
-    producer_id: i64,
+    signer: Signer,
     outputs: read_back::Outputs,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
@@ -131,7 +131,7 @@ impl KafkaLog {
         Ok(Self {
             client,
             config,
-            producer_id: ids.producer_id,
+            signer: Signer { ledger: identity.ledger, producer_id: ids.producer_id },
             outputs: read_back::Outputs::new(identity, shard, checkpoint),
             topics,
             wishes,

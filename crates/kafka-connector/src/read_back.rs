@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_config::identity::Identity;
@@ -12,9 +13,16 @@ use ledgerline_kafka::{
 use ledgerline_protocol::{
     Checkpoint, Epoch, OutputRecord, Partition, Results, ShardId, StreamTopic,
 };
-use ledgerline_support::{HistoryName, OutputPage, PageWanted};
+use ledgerline_support::{HistoryName, OutputPage, PageWanted, RecordNumbers};
+use tokio::time::Instant;
 
 use crate::KafkaLog;
+use crate::results::Signer;
+
+/// One read passes over this much of what others have written, and goes on for this long after its
+/// wait. It then gives an empty page that ends further on, so that no run of them stops a reader.
+const MOST_FOREIGN_BYTES: usize = 64 << 20;
+const FOREIGN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// For each partition of an output, its topic's name in the first history, and whether this shard
 /// publishes it.
@@ -45,7 +53,7 @@ impl KafkaLog {
             let partition = TopicPartition::new(name, wanted.partition.index as i32);
             ((partition, self.topics.id(name)), history, is_ours)
         });
-        let (client, producer_id) = (self.client.clone(), self.producer_id);
+        let (client, signer) = (self.client.clone(), self.signer);
         let final_offset = self.publishing.final_offset(wanted.partition);
         async move {
             let (topic, name, is_ours) = known.context("the ledger is changing its outputs")?;
@@ -57,10 +65,8 @@ impl KafkaLog {
                 Some(offset) => offset,
                 None => offset(OffsetOf::Start).await?,
             };
-            if let Some(fetched) = fetch(&client, &topic, from, wanted).await? {
-                let pieces = pieces(&fetched, wanted.partition, producer_id)?;
-                let offsets = from..fetched.next.offset as u64;
-                return Ok(OutputPage::Records { offsets, pieces, name });
+            if let Some(page) = read_page(&client, &topic, (signer, name), from, wanted).await? {
+                return Ok(page);
             }
             let start = offset(OffsetOf::Start).await?;
             if from < start {
@@ -76,6 +82,46 @@ impl KafkaLog {
             );
             Ok(OutputPage::Beyond { end: offset(OffsetOf::End).await? })
         }
+    }
+}
+
+/// Reads on until it finds records of the ledger, or the end. `None` as for [`fetch`].
+async fn read_page(
+    client: &Client,
+    topic: &(TopicPartition, TopicId),
+    (signer, name): (Signer, HistoryName),
+    from: u64,
+    wanted: PageWanted,
+) -> Result<Option<OutputPage>> {
+    let (wait_until, mut next, mut passed_bytes) = (Instant::now() + wanted.wait, from, 0);
+    loop {
+        let wait = wait_until.saturating_duration_since(Instant::now());
+        let Some(fetched) = fetch(client, topic, next, PageWanted { wait, ..wanted }).await? else {
+            return Ok(None);
+        };
+        let (pieces, mut numbers) = pieces(&fetched, wanted.partition, signer)?;
+        let is_at_end = fetched.next.offset as u64 == next;
+        (next, passed_bytes) = (fetched.next.offset as u64, passed_bytes + fetched.bytes.len());
+        ensure!(
+            !is_at_end || fetched.last_stable_offset >= fetched.high_watermark,
+            "another writer's open transaction hides what follows offset {next}"
+        );
+        let may_go_on =
+            passed_bytes < MOST_FOREIGN_BYTES && Instant::now() < wait_until + FOREIGN_PATIENCE;
+        if pieces.is_empty() && !is_at_end && may_go_on {
+            continue;
+        }
+        if let Some(due) = wanted.number {
+            let found = numbers.0.first().and_then(|&(first, _)| numbers.at(first.max(from)));
+            if found.is_some_and(|found| found != due) {
+                return Ok(Some(OutputPage::Moved));
+            }
+            numbers.0.insert(0, (from, due..due));
+        } else if is_at_end {
+            // Without a number, a reader would not notice if the ledger's records took these offsets.
+            next = from;
+        }
+        return Ok(Some(OutputPage::Records { offsets: from..next, pieces, name, numbers }));
     }
 }
 
@@ -103,12 +149,17 @@ async fn fetch(
     }
 }
 
-/// One piece for each of the ledger's batches, numbered by its offsets.
-fn pieces(fetched: &Fetched, partition: Partition, producer_id: i64) -> Result<Vec<Results>> {
-    let (mut pieces, mut scratch) = (Vec::new(), Scratch::default());
+/// One piece for each of the ledger's batches, numbered by its offsets, and the numbers that their
+/// signatures give.
+fn pieces(
+    fetched: &Fetched,
+    partition: Partition,
+    signer: Signer,
+) -> Result<(Vec<Results>, RecordNumbers)> {
+    let (mut pieces, mut numbers, mut scratch) = (Vec::new(), Vec::new(), Scratch::default());
     for batch in fetched.committed() {
         let (batch, mut records, mut count) = (batch?, Vec::new(), 0);
-        if batch.producer_id() == producer_id {
+        if batch.producer_id() == signer.producer_id {
             let _never_breaks = batch.read(&mut scratch, 0, |it| {
                 OutputRecord { key: it.key, value: it.value, raw_headers: it.raw_headers() }
                     .write(&mut records);
@@ -117,7 +168,11 @@ fn pieces(fetched: &Fetched, partition: Partition, producer_id: i64) -> Result<V
             })?;
             let (first, records) = (batch.base_offset() as u64, records.into());
             pieces.push(Results { partition, epoch: Epoch(0), first, count, records });
+            let offsets = (batch.end_offset() - batch.base_offset()) as u64;
+            numbers.extend(
+                signer.count_after(partition, &batch).map(|end| (first, end - offsets..end)),
+            );
         }
     }
-    Ok(pieces)
+    Ok((pieces, RecordNumbers(numbers)))
 }

@@ -20,7 +20,9 @@ pub use alert::{Alert, HeldResults, SourceLag};
 pub use bulletins::{Beat, Bulletins, Notice};
 pub use caught_up::CaughtUp;
 pub use inputs::{Inputs, STACK_BYTES};
-pub use output_pages::{HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted};
+pub use output_pages::{
+    Bookmark, HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted, RecordNumbers,
+};
 pub use tasks::{Tasks, supervise};
 pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
 pub use versioned::{Versioned, check_version};

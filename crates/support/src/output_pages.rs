@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const PUBLISHER_HEADERS: [&str; 3] =
     ["ledgerline-results", "ledgerline-log", "ledgerline-epoch"];
 
-/// What a reader's offsets refer to. To clients it is an opaque text.
+/// What a reader's offsets refer to. It can be read from any [`Bookmark`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct HistoryName {
@@ -59,12 +59,63 @@ impl TryFrom<String> for HistoryName {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<HistoryName, Self::Error> {
+        Bookmark::try_from(text).map(|bookmark| bookmark.name)
+    }
+}
+
+/// A page's `history`, which its reader sends back. To clients it is an opaque text.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Bookmark {
+    /// What the page's offsets refer to.
+    pub name: HistoryName,
+    /// In an outside Kafka, the offset at which the page ends, and the number of the ledger's next
+    /// record. Records keep their numbers when they are published again, but not always their offsets.
+    pub next: Option<(u64, u64)>,
+}
+
+impl Bookmark {
+    /// The number of the ledger's first record from `offset` on, if the page ended there.
+    pub fn number_at(self, offset: u64) -> Option<u64> {
+        self.next.filter(|&(end, _)| end == offset).map(|(_, number)| number)
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}", self.name)?;
+        self.next.map_or(Ok(()), |(offset, number)| write!(formatter, "-{offset}-{number}"))
+    }
+}
+
+impl TryFrom<String> for Bookmark {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Bookmark, Self::Error> {
         let parse = || {
-            let [ledger, topic, history] = Vec::from_iter(text.splitn(3, '-')).try_into().ok()?;
+            let parts = Vec::from_iter(text.splitn(5, '-'));
+            let ([ledger, topic, history], rest) = parts.split_first_chunk()?;
             let topic = (u64::from_str_radix(ledger, 16).ok()?, topic.parse().ok()?);
-            Some(HistoryName { topic, history: history.parse().ok()? })
+            let next = match rest {
+                [] => None,
+                [offset, number] => Some((offset.parse().ok()?, number.parse().ok()?)),
+                _ => return None,
+            };
+            Some(Bookmark { name: HistoryName { topic, history: history.parse().ok()? }, next })
         };
         parse().ok_or("it is not the `history` of any page")
+    }
+}
+
+/// The numbers of a page's records. Each run of consecutive ones comes with its first offset.
+#[derive(Debug, Default)]
+pub struct RecordNumbers(pub Vec<(u64, Range<u64>)>);
+
+impl RecordNumbers {
+    /// The number of the ledger's first record from `offset` on, unless no run begins by then.
+    pub fn at(&self, offset: u64) -> Option<u64> {
+        let (first, numbers) = self.0.iter().rfind(|(first, _)| *first <= offset)?;
+        Some(numbers.end.min(numbers.start.saturating_add(offset - first)))
     }
 }
 
@@ -77,6 +128,8 @@ pub struct PageWanted {
     pub offset: Option<u64>,
     /// What that offset refers to, if the reader has said so.
     pub history: Option<HistoryName>,
+    /// The number that the ledger's first record from that offset on must have, if the reader knows it.
+    pub number: Option<u64>,
     /// About how much to read.
     pub bytes: usize,
     /// How long to wait if there is no such record yet.
@@ -94,6 +147,8 @@ pub enum OutputPage {
         pieces: Vec<Results>,
         /// What those offsets refer to.
         name: HistoryName,
+        /// Empty for a native topic, whose records never move.
+        numbers: RecordNumbers,
     },
     /// The partition has never reached the offset.
     Beyond {
@@ -107,6 +162,8 @@ pub enum OutputPage {
     },
     /// The offset is one of an earlier topic, or of another ledger's.
     OtherTopic,
+    /// The ledger's next record from that offset on is not the one that the reader is due.
+    Moved,
     /// Retention has deleted the record.
     Gone {
         /// The oldest offset that is kept.

@@ -34,6 +34,7 @@ use self::link::Link;
 pub use self::local_copies::LocalCopies;
 pub use self::published::{LastResult, Provenance, Published};
 pub use self::signature::SIGNATURE_HEADER;
+pub(crate) use self::signature::Signer;
 use self::topics::ResultsTopics;
 pub use self::topics::{Destinations, Withheld};
 use crate::brokers::Timings;

@@ -11,9 +11,9 @@ use crate::{await_equal_copy, eventually, pay, read};
 
 pub const FEED: &str = "--change-feed accounts";
 /// The partition of the notices to account 1.
-const PARTITION: usize = 0;
+pub const PARTITION: usize = 0;
 
-fn notices(site: &Site, query: &str) -> (u16, Value) {
+pub fn notices(site: &Site, query: &str) -> (u16, Value) {
     site.get(&format!("/v1/outputs/notices/partitions/{PARTITION}/records?{query}"))
 }
 

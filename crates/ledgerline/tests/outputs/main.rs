@@ -5,6 +5,7 @@
 
 mod application;
 mod histories;
+mod other_writers;
 mod sink;
 mod site;
 mod slow_link;
@@ -32,7 +33,7 @@ const MEMOS: [&str; 6] =
 type Test = (&'static str, Option<u16>, fn(&Site));
 
 /// The tests of one wave run at once.
-const WAVES: [&[Test]; 2] = [
+const WAVES: [&[Test]; 3] = [
     &[
         ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
         ("native_outputs_and_their_copy_outlast_kills", Some(0), outlast_kills),
@@ -57,6 +58,10 @@ const WAVES: [&[Test]; 2] = [
         ("the_sink_spares_heirs_and_namesakes", None, sink::spare_heirs_and_namesakes),
         ("the_sink_outlasts_the_retention_in_a_load", None, sink::outlast_the_retention_in_a_load),
         ("the_sink_waits_out_outages", None, sink::wait_out_outages),
+    ],
+    &[
+        ("a_reader_notices_that_kafka_moved_records", Some(1), other_writers::notice_moved_records),
+        ("a_reader_passes_over_foreign_records", Some(1), other_writers::pass_over_foreign_records),
     ],
 ];
 

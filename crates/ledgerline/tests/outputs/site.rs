@@ -87,7 +87,11 @@ impl Site {
         if self.brokers.is_none() {
             return drop(self.embedded.lock().unwrap().take());
         }
-        let pids = self.pids("node");
+        self.kill("node");
+    }
+
+    pub fn kill(&self, role: &str) {
+        let pids = self.pids(role);
         signal("KILL", &pids);
         let has_ended =
             |pid| fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default().is_empty();

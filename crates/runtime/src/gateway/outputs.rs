@@ -161,6 +161,6 @@ async fn read_own(
     }
     Ok(match extent()?.start {
         start if pieces.is_empty() && from < start => OutputPage::Gone { start },
-        _ => OutputPage::Records { offsets: from..end, pieces, name },
+        _ => OutputPage::Records { offsets: from..end, pieces, name, numbers: Default::default() },
     })
 }

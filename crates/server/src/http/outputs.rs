@@ -13,7 +13,9 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use ledgerline_api::erased::read_headers;
 use ledgerline_protocol::{OutputId, OutputRecord, Results};
-use ledgerline_support::{HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted};
+use ledgerline_support::{
+    Bookmark, HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted, RecordNumbers,
+};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -48,7 +50,7 @@ pub(super) struct RecordsWanted {
     /// The `history` of the page that gave that offset. The read is refused if the offset has come to
     /// mean something else.
     #[param(value_type = Option<String>)]
-    history: Option<HistoryName>,
+    history: Option<Bookmark>,
     /// The most records to return, up to 10,000. By default 1,000.
     limit: Option<usize>,
     /// How long to wait for a first record, up to 10,000. By default 0. A node that is short of
@@ -138,8 +140,10 @@ pub(super) async fn read_records(
     let (partition, wait) = (id.partition(index), Duration::from_millis(wait_ms));
     let allowance = api.reads.allow(&mut room, 0);
 
-    let (offset, history) = (query.offset, query.offset.and(query.history));
-    let wanted = PageWanted { partition, offset, history, bytes: PAGE_BYTES, wait };
+    let (offset, bookmark) = (query.offset, query.offset.and(query.history));
+    let history = bookmark.map(|bookmark| bookmark.name);
+    let number = bookmark.and_then(|bookmark| bookmark.number_at(offset?));
+    let wanted = PageWanted { partition, offset, history, number, bytes: PAGE_BYTES, wait };
     let find = async |wanted: PageWanted| match api.gateway.read_output(wanted).await? {
         Some(page) => Ok::<_, Error>(Found::Here(page)),
         None => {
@@ -165,8 +169,10 @@ pub(super) async fn read_records(
             return Ok(response);
         }
     };
-    let (offsets, pieces, name) = match page {
-        OutputPage::Records { offsets, pieces, name } => (offsets, pieces, name),
+    let (pieces, place) = match page {
+        OutputPage::Records { offsets, pieces, name, numbers } => {
+            (pieces, (offsets, name, numbers))
+        }
         OutputPage::Beyond { end } => {
             return Err(Kind::Diverged.because(format!(
                 "this partition ends at offset {end}. If a page gave you a later one, the ledger has \
@@ -186,6 +192,12 @@ pub(super) async fn read_records(
                  ledger's. Read without an `offset`, and skip the records that you have had",
             ));
         }
+        OutputPage::Moved => {
+            return Err(Kind::Diverged.because(
+                "Kafka has lost records since that page, and the ledger's now lie at other offsets. \
+                 Read without an `offset`, and skip the records that you have had",
+            ));
+        }
         OutputPage::Gone { start } => {
             return Err(Kind::Gone.because(format!(
                 "retention has deleted that record; the oldest in this partition has offset {start}"
@@ -199,7 +211,7 @@ pub(super) async fn read_records(
         }
         Format::Base64 => [Form::Base64; 3],
     };
-    let json = write_page(&pieces, (offsets, name), limit, forms)?;
+    let json = write_page(&pieces, place, limit, forms)?;
     api.reads.check(&allowance, json.len())?;
     Ok(answer(JSON, room, json))
 }
@@ -221,7 +233,7 @@ fn find_output(
 
 fn write_page(
     pieces: &[Results],
-    (mut offsets, name): (std::ops::Range<u64>, HistoryName),
+    (mut offsets, name, numbers): (std::ops::Range<u64>, HistoryName, RecordNumbers),
     limit: usize,
     forms: [Form; 3],
 ) -> Result<Vec<u8>, Error> {
@@ -240,8 +252,9 @@ fn write_page(
             ))
         })?;
     }
+    let bookmark = Bookmark { name, next: numbers.at(offsets.end).map(|next| (offsets.end, next)) };
     json.extend_from_slice(
-        format!(r#"],"next_offset":{},"history":"{name}"}}"#, offsets.end).as_bytes(),
+        format!(r#"],"next_offset":{},"history":"{bookmark}"}}"#, offsets.end).as_bytes(),
     );
     json.push(b'\n');
     Ok(json)

@@ -1,0 +1,99 @@
+//! What HTTP readers see of an outside Kafka's topic that another program writes to.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use rdkafka::ClientConfig;
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use serde_json::{Value, json};
+
+use crate::histories::{PARTITION, notices};
+use crate::site::Site;
+use crate::{PATIENCE, eventually, pay, read};
+
+fn producer(site: &Site) -> ClientConfig {
+    let mut settings = ClientConfig::new();
+    settings.set("bootstrap.servers", site.json("ledger/cluster.json")["kafka"].as_str().unwrap());
+    settings
+}
+
+fn write_with(producer: &BaseProducer, count: usize, bytes: usize) {
+    let value = vec![b'x'; bytes];
+    for _ in 0..count {
+        let record = BaseRecord::<(), _>::to("notices").partition(PARTITION as i32);
+        producer.send(record.payload(&value)).unwrap();
+    }
+    producer.flush(PATIENCE).unwrap();
+}
+
+fn write_foreign(site: &Site, count: usize, bytes: usize) {
+    write_with(&producer(site).create().unwrap(), count, bytes);
+}
+
+fn publish(site: &Site, ids: Range<u64>) {
+    ids.clone().for_each(|id| pay(site, id, json!({})));
+    read(site, "notices", PARTITION, |all| all.len() as u64 == ids.end);
+}
+
+/// The ids on a page, and the query for the next.
+fn page(site: &Site, query: &str) -> (Vec<u64>, String) {
+    let (status, page) = notices(site, query);
+    assert_eq!(status, 200, "{page}");
+    let id = |record: &Value| record["value"].as_u64().unwrap();
+    let history = page["history"].as_str().unwrap();
+    let next = format!("offset={}&history={history}", page["next_offset"]);
+    (page["records"].as_array().unwrap().iter().map(id).collect(), next)
+}
+
+fn segment(folder: &Path) -> Option<PathBuf> {
+    let own = folder.join(format!("notices-{PARTITION}/{:020}.log", 0));
+    let below = || fs::read_dir(folder).ok()?.find_map(|entry| segment(&entry.ok()?.path()));
+    own.exists().then_some(own).or_else(below)
+}
+
+pub fn notice_moved_records(site: &Site) {
+    site.start("--shards 1 --replicas 1 --log-servers 1");
+    let segment = eventually("the broker has the topic", || segment(&site.path("ledger")));
+    write_foreign(site, 3, 10);
+    let (_, before_any) = page(site, "");
+    publish(site, 0..5);
+    let (_, kept) = page(site, "");
+    write_foreign(site, 20, 10);
+    publish(site, 5..10);
+    let (ids, within_batch) = page(site, &format!("{kept}&limit=2"));
+    assert_eq!(ids, [5, 6]);
+    let (ids, at_end) = page(site, &within_batch);
+    assert_eq!(ids, [7, 8, 9]);
+    let (ids, at_end) = page(site, &at_end);
+    assert!(ids.is_empty());
+
+    // The power is cut before anything has reached the disk.
+    site.kill("broker");
+    File::create(segment).unwrap();
+    site.start("");
+    (10..50).for_each(|id| pay(site, id, json!({})));
+    eventually("all are published again", || (page(site, "").0.len() == 50).then_some(()));
+    assert_eq!([&kept, &within_batch, &at_end].map(|place| notices(site, place).0), [409; 3]);
+    assert_eq!(page(site, &before_any).0, Vec::from_iter(0..50));
+}
+
+pub fn pass_over_foreign_records(site: &Site) {
+    site.start("--shards 1 --replicas 1 --log-servers 1");
+    publish(site, 0..1);
+    let (_, place) = page(site, "");
+    write_foreign(site, 30, 100_000);
+    publish(site, 1..2);
+    let (ids, place) = page(site, &place);
+    assert_eq!(ids, [1]);
+
+    let stranger: BaseProducer = producer(site).set("transactional.id", "other").create().unwrap();
+    stranger.init_transactions(PATIENCE).unwrap();
+    stranger.begin_transaction().unwrap();
+    write_with(&stranger, 1, 10);
+    pay(site, 2, json!({}));
+    let url = site.url(&format!("/v1/outputs/notices/partitions/{PARTITION}/records?{place}"));
+    assert_eq!(site.http.get(url.unwrap()).send().unwrap().status(), 503);
+    stranger.abort_transaction(PATIENCE).unwrap();
+    eventually("the next record is read", || (page(site, &place).0 == [2]).then_some(()));
+}

@@ -333,6 +333,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Logged events ran again under their producer's next epoch](renumbered-events-run-twice.md)
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
+- [A commit that was delayed on an old connection undid a newer one](delayed-commit-undoes-a-newer-one.md)
+- [A dead member gets a new session from each coordinator](dead-members-get-new-sessions.md)
 - [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
 - [A restore did not notice a lost segment](restore-drops-a-missing-segment.md)
 - [A restore took a changed default](restore-takes-a-changed-default.md)

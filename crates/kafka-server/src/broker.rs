@@ -7,7 +7,7 @@ use ledgerline_kafka::ProducedLimits;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::groups::Groups;
+use crate::groups::{ConnectionNumber, Groups};
 use crate::memory::Memory;
 use crate::produce::Numbering;
 use crate::{Clock, Gatekeeper, Ledger};
@@ -61,6 +61,7 @@ pub struct Broker {
     /// What connections have left. The last to end is the first to be used again.
     pub(crate) spare_numberings: Mutex<Vec<Numbering>>,
     next_serial: AtomicU64,
+    next_connection: AtomicU64,
 }
 
 /// Which clients a broker serves. It sends the others to other nodes: it reads no more of their requests,
@@ -107,6 +108,7 @@ impl Broker {
             connections,
             spare_numberings: Mutex::default(),
             next_serial,
+            next_connection: AtomicU64::new(0),
         })
     }
 
@@ -134,6 +136,15 @@ impl Broker {
     /// Keeps the consumer groups going. It never ends.
     pub async fn run(&self) {
         self.groups.run(self).await;
+    }
+
+    pub(crate) fn number_connection(&self) -> ConnectionNumber {
+        ConnectionNumber(self.next_connection.fetch_add(1, Relaxed))
+    }
+
+    /// Every connection so far has a lower number.
+    pub(crate) fn next_connection(&self) -> ConnectionNumber {
+        ConnectionNumber(self.next_connection.load(Relaxed))
     }
 
     /// A number that no process of the ledger has drawn, unless two seeds fell close together.

@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Encodable;
 
 use crate::access::{Login, Rights};
+use crate::groups::ConnectionNumber;
 use crate::memory::Allowance;
 use crate::metadata::Software;
 use crate::produce::{Flows, Producing};
@@ -36,6 +37,7 @@ const SMALL_RESPONSE_BYTES: usize = 32 << 10;
 /// One client's connection, without its socket.
 pub struct Connection {
     broker: Arc<Broker>,
+    number: ConnectionNumber,
     from: IpAddr,
     reached: IpAddr,
     login: Login,
@@ -57,6 +59,7 @@ enum Pending {
 pub(crate) struct Asker {
     pub broker: Arc<Broker>,
     pub grant: Arc<Rights>,
+    pub connection: ConnectionNumber,
     pub version: i16,
     /// This machine's address, as the client reached it.
     pub reached: IpAddr,
@@ -67,6 +70,7 @@ impl Connection {
     /// A connection from one address, which has reached this node at another.
     pub fn new(broker: Arc<Broker>, [from, reached]: [IpAddr; 2]) -> Connection {
         Connection {
+            number: broker.number_connection(),
             from,
             reached,
             login: Login::new(broker.settings.tokens.as_ref()),
@@ -225,6 +229,7 @@ impl Connection {
         let asker = Asker {
             broker: self.broker.clone(),
             grant,
+            connection: self.number,
             version: call.version,
             reached: self.reached,
             software: self.software,
@@ -260,7 +265,10 @@ impl Connection {
             ApiKey::SyncGroup => soon!(groups::sync),
             ApiKey::Heartbeat => soon!(groups::heartbeat),
             ApiKey::LeaveGroup => soon!(groups::leave),
-            ApiKey::OffsetCommit => soon!(groups::commit_offsets),
+            ApiKey::OffsetCommit => {
+                let response = groups::commit_offsets(asker, body.decode()?);
+                Pending::Other(response.map(move |response| call.answer(&response?)).boxed())
+            }
             ApiKey::OffsetFetch => perhaps_large!(groups::fetch_offsets),
             ApiKey::DescribeGroups => perhaps_large!(groups::describe),
             ApiKey::ListGroups => perhaps_large!(groups::list),

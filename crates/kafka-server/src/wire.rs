@@ -66,6 +66,9 @@ pub enum Close {
     /// A batch was refused, and its producer has asked for no answers.
     #[error("a batch that was sent with acks=0 was refused: {0}")]
     Refused(String),
+    /// A commit would undo one that may have been sent after it, on a newer connection.
+    #[error("a commit of offsets may have been overtaken by a newer one")]
+    OvertakenCommit,
     /// A bug in this crate.
     #[error("a response cannot be encoded: {0}")]
     Unencodable(String),

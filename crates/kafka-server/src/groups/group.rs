@@ -16,10 +16,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Committed, GroupWrite, Membership, PartitionId};
+use ledgerline_protocol::topics::{Committed, GroupRecord, GroupWrite, Membership, PartitionId};
 
+use super::commit_order::{CommitOrder, ConnectionNumber};
 use super::member::{
-    Answer, Caller, Description, Joined, Joiner, Member, RECORDED_STATIC_ID, Request, refuse,
+    Answer, Caller, Description, Joined, Joiner, Member, OVERTAKEN, RECORDED_STATIC_ID, Request,
+    refuse,
 };
 use crate::Cluster;
 
@@ -80,6 +82,7 @@ pub(super) struct Group {
     /// The commits for the next write.
     offsets: BTreeMap<PartitionId, Committed>,
     committers: Vec<Answer<()>>,
+    commit_order: CommitOrder,
     /// The new ids of static members that have restarted, for the next write.
     restarted: Vec<String>,
     call: Option<CallUnderWay>,
@@ -112,13 +115,23 @@ impl Group {
                 _ = answer.send(self.heartbeat(&caller, now))
             }
             (_, Request::Leave(caller, answer)) => _ = answer.send(self.leave(&caller, now)),
-            (_, Request::Commit(caller, offsets, answer)) => match self.may_commit(&caller, now) {
-                Ok(()) => {
-                    self.offsets.extend(offsets);
-                    self.committers.push(answer);
+            (_, Request::Commit(caller, offsets, by, answer)) => {
+                match self.may_commit(&caller, now) {
+                    // An operator's tool is no member, and may move a group back over any connection.
+                    Ok(())
+                        if !caller.id.is_empty()
+                            && self.commit_order.is_overtaken(&offsets, by) =>
+                    {
+                        refuse(answer, OVERTAKEN)
+                    }
+                    Ok(()) => {
+                        self.commit_order.note(&offsets, by);
+                        self.offsets.extend(offsets);
+                        self.committers.push(answer);
+                    }
+                    Err(error) => refuse(answer, error),
                 }
-                Err(error) => refuse(answer, error),
-            },
+            }
             (_, Request::Describe(answer)) => _ = answer.send(Ok(self.describe())),
         }
         self.advance_if_ready(now);
@@ -126,8 +139,15 @@ impl Group {
 
     /// If the earlier coordinator was in the middle of a rebalance, its members ask to join or to
     /// sync here, and that begins it again.
-    pub fn handle_loaded(&mut self, epoch: Epoch, membership: Membership, now: Duration) {
+    pub fn handle_loaded(
+        &mut self,
+        epoch: Epoch,
+        GroupRecord { membership, offsets }: GroupRecord,
+        next_connection: ConnectionNumber,
+        now: Duration,
+    ) {
         self.known_at = epoch;
+        self.commit_order = CommitOrder::loaded(&offsets, next_connection);
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
         // A member can take a whole session to notice that its coordinator is silent.
@@ -461,6 +481,7 @@ impl Group {
 
     fn begin_generation(&mut self, now: Duration) {
         self.generation = self.next_generation();
+        self.commit_order.begin_generation();
         let Some((leader, first)) =
             self.members.get_key_value(&self.leader).or(self.members.first_key_value())
         else {

@@ -14,6 +14,7 @@ use kafka_protocol::protocol::Decodable;
 use ledgerline_kafka::Guarded;
 use ledgerline_protocol::topics::{Committed, MemberRecord, PartitionId};
 
+use super::ConnectionNumber;
 use super::group::OVERHEAD_BYTES;
 use crate::Cluster;
 use crate::access::MOST_NAME_BYTES;
@@ -21,6 +22,10 @@ use crate::access::MOST_NAME_BYTES;
 /// Ends the id of a static member, which is in the ledger before the member learns it. Release 0.2 gave
 /// out ids without it, and recorded those only at a rebalance.
 pub(super) const RECORDED_STATIC_ID: &str = "-static";
+
+/// Refuses a commit that a newer one may have overtaken. The client's connection is ended instead of an
+/// answer, so that a client which is still there sends it again on a new one.
+pub(super) const OVERTAKEN: ResponseError = ResponseError::NetworkException;
 
 /// Where an answer goes. Dropping it tells the client to look for its coordinator again.
 pub(super) type Answer<T> = oneshot::Sender<Result<T, ResponseError>>;
@@ -35,7 +40,7 @@ pub(super) enum Request {
     Sync(Caller, Vec<(String, Bytes)>, Answer<Bytes>),
     Heartbeat(Caller, Answer<()>),
     Leave(Caller, Answer<()>),
-    Commit(Caller, BTreeMap<PartitionId, Committed>, Answer<()>),
+    Commit(Caller, BTreeMap<PartitionId, Committed>, ConnectionNumber, Answer<()>),
     Describe(Answer<Description>),
 }
 
@@ -118,7 +123,7 @@ impl Request {
             + match self {
                 Request::Join(joiner, _) => joiner.member.memory_bytes(),
                 Request::Sync(_, assignments, _) => named_bytes(assignments),
-                Request::Commit(_, offsets, _) => {
+                Request::Commit(_, offsets, ..) => {
                     offsets.values().map(|it| size_of::<Committed>() + it.metadata.len()).sum()
                 }
                 Request::Heartbeat(..) | Request::Leave(..) | Request::Describe(_) => 0,

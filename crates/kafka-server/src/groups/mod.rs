@@ -8,6 +8,7 @@
 //! After a cut link two nodes each take themselves for that coordinator, and only one hears the
 //! members. So that one writes the group often while any node is missed, which fences the other.
 
+mod commit_order;
 mod group;
 mod member;
 mod membership;
@@ -23,10 +24,11 @@ use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
 use ledgerline_config::security::GroupUse;
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{GroupVerdict, Membership};
+use ledgerline_protocol::topics::{GroupRecord, GroupVerdict};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+pub(crate) use self::commit_order::ConnectionNumber;
 use self::group::{Group, LedgerCall};
 use self::member::{Answer, Request};
 pub(crate) use self::membership::{describe, heartbeat, join, leave, list, sync};
@@ -56,7 +58,7 @@ struct State {
 }
 
 enum Replied {
-    Loaded(Epoch, Membership),
+    Loaded(Epoch, GroupRecord),
     Written(Epoch),
     /// The ledger has no room for the write.
     Full,
@@ -85,7 +87,7 @@ impl Groups {
                     self.state.lock().tick(broker);
                 }
                 Some((name, number, replied)) = calls.next() => {
-                    self.state.lock().handle_reply(name, number, replied, broker.clock.now());
+                    self.state.lock().handle_reply(name, number, replied, broker);
                 }
                 () = &mut adoption => {
                     adoption = next_adoption();
@@ -154,9 +156,7 @@ impl State {
             let (number, group) = self.groups.get_mut(&name)?;
             let replied = match group.poll_call()? {
                 LedgerCall::Read => (broker.ledger.read_group(&name))
-                    .map(|it| {
-                        it.map_or(Replied::Failed, |(at, it)| Replied::Loaded(at, it.membership))
-                    })
+                    .map(|it| it.map_or(Replied::Failed, |(at, it)| Replied::Loaded(at, it)))
                     .boxed(),
                 LedgerCall::Write(after, write) => (broker.ledger.write_group(&name, after, write))
                     .map(|verdict| match verdict {
@@ -172,12 +172,15 @@ impl State {
         std::mem::take(&mut self.touched).into_iter().filter_map(call).collect()
     }
 
-    fn handle_reply(&mut self, name: String, number: u64, replied: Replied, now: Duration) {
+    fn handle_reply(&mut self, name: String, number: u64, replied: Replied, broker: &Broker) {
         let Some((_, group)) = self.groups.get_mut(&name).filter(|it| it.0 == number) else {
             return;
         };
+        let now = broker.clock.now();
         match replied {
-            Replied::Loaded(epoch, membership) => group.handle_loaded(epoch, membership, now),
+            Replied::Loaded(epoch, record) => {
+                group.handle_loaded(epoch, record, broker.next_connection(), now)
+            }
             Replied::Written(epoch) => group.handle_written(epoch, now),
             Replied::Full => self.groups.remove(&name).into_iter().for_each(|it| it.1.turn_away()),
             Replied::Failed => _ = self.groups.remove(&name),

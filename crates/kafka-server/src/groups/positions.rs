@@ -17,8 +17,9 @@ use kafka_protocol::messages::{
 use ledgerline_protocol::topics::Committed;
 
 use super::ask;
-use super::member::Request;
+use super::member::{OVERTAKEN, Request};
 use super::membership::caller;
+use crate::Close;
 use crate::connection::Asker;
 use crate::wire::{code, text};
 
@@ -28,7 +29,7 @@ const MOST_METADATA_BYTES: usize = 4096;
 pub(crate) fn commit_offsets(
     asker: Asker,
     request: OffsetCommitRequest,
-) -> impl Future<Output = OffsetCommitResponse> {
+) -> impl Future<Output = Result<OffsetCommitResponse, Close>> {
     let (cluster, mut offsets) = (asker.broker.ledger.cluster(), BTreeMap::new());
     let mut take = |name: &TopicName, ask: &OffsetCommitRequestPartition| {
         let (_, partition) = asker.grant.partition(&cluster, name, ask.partition_index)?;
@@ -56,12 +57,16 @@ pub(crate) fn commit_offsets(
         &request.group_instance_id,
         request.generation_id_or_member_epoch,
     );
-    let committed =
-        ask(&asker, &request.group_id, |answer| Ok(Request::Commit(caller?, offsets, answer)));
+    let committed = ask(&asker, &request.group_id, |answer| {
+        Ok(Request::Commit(caller?, offsets, asker.connection, answer))
+    });
     committed.map(move |committed| {
+        if committed == Err(OVERTAKEN) {
+            return Err(Close::OvertakenCommit);
+        }
         let partitions = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
         partitions.filter(|it| it.error_code == 0).for_each(|it| it.error_code = code(&committed));
-        response
+        Ok(response)
     })
 }
 

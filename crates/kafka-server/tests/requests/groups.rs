@@ -465,6 +465,88 @@ fn of_two_coordinators_after_a_cut_link_only_one_confirms_commits() {
     assert_eq!(committed(&rig), 100);
 }
 
+impl<'r> Consumer<'r> {
+    /// Gives its connection up for a new one. Returns the old one, on which a commit may yet arrive.
+    fn reconnect(&mut self, rig: &'r Rig) -> Client<'r> {
+        std::mem::replace(&mut self.client, rig.connect(coordinator(rig)))
+    }
+
+    /// Returns whether that ends the connection.
+    fn commit_late(&self, mut old: Client, offset: i64) -> bool {
+        old.send(8, &commit(GROUP, &self.joined.member_id, self.joined.generation_id, offset));
+        old.next().is_err()
+    }
+}
+
+#[test]
+fn a_commit_that_is_delayed_on_an_old_connection_undoes_no_newer_one() {
+    for (delayed, confirmed) in [(20, vec![30]), (20, vec![5]), (20, vec![5, 6])] {
+        let rig = Rig::new();
+        let (mut first, _second) = pair(&rig);
+        assert_eq!(first.commit(10), Ok(()));
+        let old = first.reconnect(&rig);
+        confirmed.iter().for_each(|&offset| assert_eq!(first.commit(offset), Ok(())));
+        let is_closed = first.commit_late(old, delayed);
+        assert_eq!((Some(&committed(&rig)), is_closed), (confirmed.last(), true));
+    }
+}
+
+#[test]
+fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_newer_one() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let old = first.reconnect(&rig);
+    assert_eq!(first.commit(30), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = true);
+    let is_closed = first.commit_late(old, 20);
+    assert_eq!((committed(&rig), is_closed), (30, true));
+    // A member that meant to go back gets through on its next connection.
+    first.reconnect(&rig);
+    assert_eq!((first.commit(20), committed(&rig)), (Ok(()), 20));
+}
+
+#[test]
+fn members_go_on_over_any_connection_and_go_back_in_a_later_generation() {
+    let rig = Rig::new();
+    let (mut first, mut second) = pair(&rig);
+    let mut other = first.reconnect(&rig);
+    for offset in [1, 2, 2, 3, 4] {
+        assert_eq!(first.commit(offset), Ok(()));
+        std::mem::swap(&mut first.client, &mut other);
+    }
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    assert_eq!(settle(&rig, &mut [&mut first, &mut second]), 2);
+    assert_eq!((second.commit(0), committed(&rig)), (Ok(()), 0));
+}
+
+/// A known issue. An operator's tool sends the same request to move a group back.
+#[test]
+#[should_panic = "a confirmed commit was undone"]
+fn a_delayed_commit_from_outside_the_group_undoes_no_newer_one() {
+    let rig = Rig::new();
+    let [mut old, mut new] = [(); 2].map(|()| rig.connect(coordinator(&rig)));
+    new.ask(8, &commit(GROUP, "", -1, 30));
+    old.send(8, &commit(GROUP, "", -1, 20));
+    drop(old.next());
+    assert_eq!(committed(&rig), 30, "a confirmed commit was undone");
+}
+
+/// A known issue. The ledger does not hold when a member was last heard. Sessions last 10 s here.
+#[test]
+#[should_panic = "the dead member has a new session"]
+fn a_dead_members_session_runs_on_through_a_change_of_coordinator() {
+    let rig = Rig::new();
+    let ((mut first, _dead), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    rig.pass(9000);
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    first.reconnect(&rig);
+    assert_eq!(first.heartbeat(), Ok(()));
+    rig.pass(9000);
+    assert_eq!(first.heartbeat(), Err(RebalanceInProgress), "the dead member has a new session");
+}
+
 /// A known issue. This is what `rd_kafka_list_groups` does, and no request says which id it is meant for.
 #[test]
 #[should_panic = "a group is listed several times"]

@@ -252,6 +252,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`POST /v1/checkpoints` waited five minutes for another shard](checkpoint-request-hangs.md)
 - [Peers' connections outlasted their certificate's authority](connections-outlasted-their-authority.md)
 - [Many consumers took a node past its memory, and a few could stall the rest](consumers-overrun-memory.md)
+- [A consumer on a slow link was cut off in the middle of every response](slow-consumer-is-cut-off.md)
 - [A cut token file became the token, and an emptied one revoked nothing](cut-and-emptied-token-files.md)
 - [A token file that was cut before a start became the token](token-file-cut-before-a-start.md)
 - [A damaged spill file of outcomes could pass for a divergence](damaged-outcomes-pass-for-a-divergence.md)

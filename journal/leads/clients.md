@@ -37,8 +37,8 @@
 | librdkafka 2.16 crashes while partitions have no leader | Not begun. The fault is in that library. |
 | A new epoch fails if it begins with a record like a recent one | [Impossible](../what-cannot-be-told-apart.md#a-new-epoch-that-begins-with-a-known-record). It now has an expected failure. |
 | An HTTP reader skips records after foreign records and a power cut of Kafka | [Fixed](../bugs/http-reader-skips-moved-records.md). |
-| librdkafka's consumers with a rack rebalance when a node fails | Not begun. Shown likewise. |
-| A consumer on a slow link is cut off in the middle of a response | Not begun. Shown likewise, in 2 of 2 runs. |
+| librdkafka's consumers with a rack rebalance when a node fails | Not begun. An independent test, by a model, showed it. |
+| A consumer on a slow link is cut off in the middle of a response | [Fixed](../bugs/slow-consumer-is-cut-off.md). |
 
 ## The unexplained stalls
 

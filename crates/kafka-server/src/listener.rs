@@ -27,7 +27,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::memory::{LEAST_ALLOWANCE_BYTES, Share};
+use crate::memory::LEAST_ALLOWANCE_BYTES;
 use crate::{Broker, Clock, Close, Connection, Openness, Room};
 
 const BUFFER_BYTES: usize = 4 << 10;
@@ -37,8 +37,10 @@ const TLS_BYTES: usize = 32 << 10;
 /// What an unfinished TLS handshake can hold.
 const STRANGER_BYTES: usize = 256 << 10;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a request may take to arrive, or a response to leave, while it holds shared room.
+/// How long a request may take to arrive, or a response to leave, while others wait for its room.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
+/// While nobody does, it gets another second for so many bytes that have moved.
+const LEAST_BYTES_PER_SECOND: usize = 4 << 10;
 /// How long a client may read nothing of a response whose room others wait for.
 const READER_PATIENCE: Duration = Duration::from_secs(5);
 const READER_RECHECK: Duration = Duration::from_millis(250);
@@ -217,9 +219,9 @@ async fn converse(
     let admit = &connection.admission();
     let next = |mut reader| async move { Some((read_request(&mut reader, admit).await, reader)) };
     let mut requests = pin!(stream::unfold(reader, next));
-    let (mut used, share) = (Instant::now(), port.broker.memory.responses.clone());
+    let mut used = Instant::now();
     let (bytes, rooms) = Default::default();
-    let mut outbox = Outbox { writer, bytes, rooms, share, since: None, moved_at: used };
+    let mut outbox = Outbox { writer, bytes, rooms, written_bytes: 0, since: None, moved_at: used };
     let (mut look, mut crowded) = (pin!(sleep(LOOK_EVERY)), Box::pin(port.crowded.notified()));
     let change_from = async |known: Openness| {
         let mut openness = port.broker.openness.subscribe();
@@ -236,8 +238,7 @@ async fn converse(
                 Openness::Doubtful | Openness::Open => changed.set(change_from(openness)),
             },
             () = &mut look => {
-                let is_stuck = outbox.since.is_some_and(|it| it.elapsed() >= TRANSFER_PATIENCE);
-                if is_stuck || (is_idle && used.elapsed() >= IDLE_PATIENCE) {
+                if outbox.is_stuck() || (is_idle && used.elapsed() >= IDLE_PATIENCE) {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 let tokens = port.broker.settings.tokens.as_ref();
@@ -297,16 +298,22 @@ async fn read_request(
     let room = admit(size_bytes, key).await.map_err(io::Error::other)?;
     let mut frame = Vec::with_capacity(size_bytes);
     frame.extend_from_slice(&key[..key_bytes]);
-    let read_rest = async {
-        while let missing @ 1.. = size_bytes - frame.len() {
-            if reader.read_buf(&mut (&mut frame).limit(missing)).await? == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
-            }
+    let began = Instant::now();
+    while let missing @ 1.. = size_bytes - frame.len() {
+        let read = timeout(LOOK_EVERY, reader.read_buf(&mut (&mut frame).limit(missing))).await;
+        if read.ok().transpose()? == Some(0) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        } else if frame.len() < size_bytes && is_overdue(began, frame.len(), room.is_wanted()) {
+            return Err(io::ErrorKind::TimedOut.into());
         }
-        Ok(())
-    };
-    timeout(TRANSFER_PATIENCE, read_rest).await??;
+    }
     Ok((frame.into(), room))
+}
+
+/// Whether to give up a request or a response that is on its way.
+fn is_overdue(began: Instant, moved_bytes: usize, is_room_wanted: bool) -> bool {
+    let earned_seconds = if is_room_wanted { 0 } else { moved_bytes / LEAST_BYTES_PER_SECOND };
+    began.elapsed() >= TRANSFER_PATIENCE + Duration::from_secs(earned_seconds as u64)
 }
 
 /// Responses on their way out. Small ones that are ready together share a write.
@@ -314,10 +321,10 @@ struct Outbox<W> {
     writer: W,
     bytes: BytesMut,
     rooms: Vec<Room>,
-    /// Where those are from.
-    share: Share,
     /// Since when something has been unsent.
     since: Option<Instant>,
+    /// How much has been written since then.
+    written_bytes: usize,
     /// When the last bytes were added or written.
     moved_at: Instant,
 }
@@ -330,13 +337,19 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
             self.bytes.extend_from_slice(&bytes);
         }
         self.rooms.push(room);
-        (self.since, self.moved_at) = (Some(now), now);
+        (self.since, self.written_bytes, self.moved_at) = (Some(now), 0, now);
+    }
+
+    fn is_room_wanted(&self) -> bool {
+        self.rooms.iter().any(Room::is_wanted)
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.since.is_some_and(|since| is_overdue(since, self.written_bytes, self.is_room_wanted()))
     }
 
     fn holds_others_up(&self) -> bool {
-        self.moved_at.elapsed() >= READER_PATIENCE
-            && self.share.free_bytes() == 0
-            && self.rooms.iter().any(|room| room.bytes() > 0)
+        self.moved_at.elapsed() >= READER_PATIENCE && self.is_room_wanted()
     }
 
     /// It loses nothing if it is cancelled.
@@ -344,7 +357,10 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
         while !self.bytes.is_empty() {
             match timeout(READER_RECHECK, self.writer.write_buf(&mut self.bytes)).await {
                 Ok(Ok(0)) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => self.moved_at = written.map(|_| Instant::now())?,
+                Ok(written) => {
+                    self.written_bytes += written?;
+                    self.moved_at = Instant::now();
+                }
                 Err(_) if self.holds_others_up() => return Err(io::ErrorKind::TimedOut.into()),
                 Err(_) => {}
             }

@@ -32,6 +32,12 @@ impl Room {
         self.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }
 
+    /// Whether others may be waiting for it, as its share has nothing left.
+    pub(crate) fn is_wanted(&self) -> bool {
+        let is_short = |permit: &OwnedSemaphorePermit| permit.semaphore().available_permits() == 0;
+        self.bytes() > 0 && self.permit.as_ref().is_some_and(is_short)
+    }
+
     /// Gives back all but this much.
     pub(crate) fn shrink_to(&mut self, bytes: usize) {
         if let Some(permit) = &mut self.permit {

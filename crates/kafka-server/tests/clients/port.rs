@@ -21,6 +21,11 @@ const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
 /// Produce in version 3, with acks=all, to partition 0 of `payments`.
 const HEAD: &[u8] =
     b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";
+/// Fetch in version 4, of all of partition 0 of `payments`.
+const FETCH: &[u8] = b"\0\x01\0\x04\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\x7f\0\0\0\0\
+    \0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\x7f\0\0\0";
+/// A transfer of any speed is allowed 30 s, and the port looks every 7.5 s.
+const SLOW_SECONDS: usize = 40;
 
 pub fn connect(stage: &Stage) -> TcpStream {
     let socket = TcpStream::connect(stage.address()).unwrap();
@@ -163,18 +168,44 @@ fn a_doubtful_node_keeps_only_the_producers_whose_retries_would_run_twice() {
 
 #[test]
 fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
-    /// Fetch in version 4, of all of partition 0 of `payments`.
-    const FETCH: &[u8] =
-        b"\0\x01\0\x04\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\x7f\0\0\0\0\
-        \0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\x7f\0\0\0";
     // One batch takes all the room for responses.
     let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = 4 << 20);
-    let (mut writer, reader, mut sleeper) =
-        (BatchWriter::default(), connect(&stage), connect(&stage));
-    writer.push(None, Some(&vec![b'x'; 1_000_000]), &[]);
-    exchange(&reader, &[HEAD, &sized(&writer.finish(None, Compression::None))].concat()).unwrap();
+    let (reader, mut sleeper) = (connect(&stage), connect(&stage));
+    exchange(&reader, &produce_a_megabyte()).unwrap();
     sleeper.write_all(&sized(FETCH).repeat(30)).unwrap();
-    // Any response that has not left after 30 s is given up.
+    // While others wait, any response that has not left after 30 s is given up.
     reader.set_read_timeout(Some(Duration::from_secs(25))).unwrap();
     (0..60).for_each(|_| assert!(exchange(&reader, FETCH).unwrap().len() > 1_000_000));
+}
+
+fn produce_a_megabyte() -> Vec<u8> {
+    let mut writer = BatchWriter::default();
+    writer.push(None, Some(&vec![b'x'; 1_000_000]), &[]);
+    [HEAD, &sized(&writer.finish(None, Compression::None))].concat()
+}
+
+#[test]
+fn a_slow_link_carries_a_large_response_and_a_large_request_but_a_trickle_is_ended() {
+    let (stage, request) = (Stage::start(), produce_a_megabyte());
+    let [mut consumer, mut producer, mut trickler] = [(); 3].map(|()| connect(&stage));
+    (0..8).for_each(|_| drop(exchange(&producer, &request).unwrap()));
+    consumer.write_all(&sized(FETCH)).unwrap();
+    let mut length = [0; 4];
+    consumer.read_exact(&mut length).unwrap();
+    let (mut response, request) = (vec![0; u32::from_be_bytes(length) as usize], sized(&request));
+    assert!(response.len() > 8_000_000);
+    trickler.write_all(&request[..100]).unwrap();
+
+    const STEP_BYTES: usize = 24_000;
+    let mut is_sent = true;
+    for step in request.chunks(STEP_BYTES).take(SLOW_SECONDS) {
+        is_sent &= producer.write_all(step).is_ok();
+        consumer.read_exact(&mut response[..STEP_BYTES]).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let moved = SLOW_SECONDS * STEP_BYTES;
+    is_sent &= producer.write_all(&request[moved..]).is_ok() && receive(&producer).is_ok();
+    let is_received = consumer.read_exact(&mut response[moved..]).is_ok();
+    assert_eq!((is_sent, is_received), (true, true));
+    assert_eq!(trickler.read(&mut [0]).unwrap(), 0);
 }

@@ -1,8 +1,8 @@
-//! Recognises a member's commit that a newer one has overtaken.
+//! Recognises a commit that a newer one has overtaken.
 //!
 //! A client that gives a connection up commits again on a newer one, and the network may still deliver
 //! the first request. Commits carry no sequence, so the order of connections has to stand in for one.
-//! Only a commit that would undo something is refused, as some clients use several connections at once.
+//! Only a commit that would undo something is doubted, as some clients use several connections at once.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +50,8 @@ impl CommitOrder {
             let latest = self.0.entry(*id).or_default();
             if offset < latest.offset {
                 latest.lowered_by = by;
+            } else if offset > latest.offset {
+                latest.lowered_by = latest.lowered_by.min(by);
             }
             latest.set_by = if offset == latest.offset { latest.set_by.max(by) } else { by };
             latest.offset = offset;

@@ -20,8 +20,8 @@ use ledgerline_protocol::topics::{Committed, GroupRecord, GroupWrite, Membership
 
 use super::commit_order::{CommitOrder, ConnectionNumber};
 use super::member::{
-    Answer, Caller, Description, Joined, Joiner, Member, OVERTAKEN, RECORDED_STATIC_ID, Request,
-    refuse,
+    Answer, Caller, Commit, Description, Joined, Joiner, Member, OVERTAKEN, RECORDED_STATIC_ID,
+    Request, refuse,
 };
 use crate::Cluster;
 
@@ -31,6 +31,8 @@ const FIRST_REBALANCE_DELAY: Duration = Duration::from_millis(300);
 const LINGER: Duration = Duration::from_secs(60);
 /// A group with members is written at least this often, so that the ledger never forgets it.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+/// How long the end of a connection that its client has given up may take to follow its last request.
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
 /// What a group takes with no members, and a request that waits in one.
 pub(super) const OVERHEAD_BYTES: usize = 512;
 
@@ -83,6 +85,8 @@ pub(super) struct Group {
     offsets: BTreeMap<PartitionId, Committed>,
     committers: Vec<Answer<()>>,
     commit_order: CommitOrder,
+    /// Commits that count only if their clients are still there at these times. Oldest first.
+    doubted: Vec<(Duration, Commit)>,
     /// The new ids of static members that have restarted, for the next write.
     restarted: Vec<String>,
     call: Option<CallUnderWay>,
@@ -115,23 +119,7 @@ impl Group {
                 _ = answer.send(self.heartbeat(&caller, now))
             }
             (_, Request::Leave(caller, answer)) => _ = answer.send(self.leave(&caller, now)),
-            (_, Request::Commit(caller, offsets, by, answer)) => {
-                match self.may_commit(&caller, now) {
-                    // An operator's tool is no member, and may move a group back over any connection.
-                    Ok(())
-                        if !caller.id.is_empty()
-                            && self.commit_order.is_overtaken(&offsets, by) =>
-                    {
-                        refuse(answer, OVERTAKEN)
-                    }
-                    Ok(()) => {
-                        self.commit_order.note(&offsets, by);
-                        self.offsets.extend(offsets);
-                        self.committers.push(answer);
-                    }
-                    Err(error) => refuse(answer, error),
-                }
-            }
+            (_, Request::Commit(commit)) => self.commit(commit, now),
             (_, Request::Describe(answer)) => _ = answer.send(Ok(self.describe())),
         }
         self.advance_if_ready(now);
@@ -200,6 +188,13 @@ impl Group {
         self.may_have_rival = may_have_rival;
         self.deferred.retain(|request| !request.is_abandoned());
         self.committers.retain(|answer| !answer.is_canceled());
+        self.doubted.retain(|(_, commit)| !commit.answer.is_canceled());
+        for (_, commit) in Vec::from_iter(self.doubted.extract_if(.., |(due, _)| *due <= now)) {
+            match self.may_commit(&commit.caller, now) {
+                Ok(()) => self.take(commit),
+                Err(error) => refuse(commit.answer, error),
+            }
+        }
         let is_overdue = match self.phase {
             Phase::Loading | Phase::Advancing => return,
             Phase::Joining { deadline, .. } | Phase::Syncing { deadline } => now >= deadline,
@@ -260,7 +255,7 @@ impl Group {
         }
         let (Request::Sync(caller, ..)
         | Request::Heartbeat(caller, _)
-        | Request::Commit(caller, ..)) = request
+        | Request::Commit(Commit { caller, .. })) = request
         else {
             return false;
         };
@@ -275,7 +270,8 @@ impl Group {
         let members = self.members.values().map(Member::memory_bytes);
         let offsets = self.offsets.values().map(|it| size_of::<Committed>() + it.metadata.len());
         let waiting = members.chain(offsets).chain(self.deferred.iter().map(Request::memory_bytes));
-        OVERHEAD_BYTES * (1 + self.committers.len()) + waiting.sum::<usize>()
+        let doubted = self.doubted.iter().map(|(_, commit)| OVERHEAD_BYTES + commit.memory_bytes());
+        OVERHEAD_BYTES * (1 + self.committers.len()) + waiting.chain(doubted).sum::<usize>()
     }
 
     /// Kafka's name for its phase, unless it is still loading.
@@ -412,6 +408,26 @@ impl Group {
         self.members.remove(&id);
         self.rebalance(now);
         Ok(())
+    }
+
+    /// An operator's tool is no member, and may move a group back over any connection without ever
+    /// asking twice. So such a commit is not refused, but waits to see whether its client has hung up.
+    fn commit(&mut self, commit: Commit, now: Duration) {
+        let is_overtaken = self.commit_order.is_overtaken(&commit.offsets, commit.by);
+        let ahead = self.doubted.iter().find(|(_, earlier)| earlier.by == commit.by);
+        let due = ahead.map(|(due, _)| *due).or(is_overtaken.then_some(now + HANG_UP_PATIENCE));
+        match (self.may_commit(&commit.caller, now), due) {
+            (Err(error), _) => refuse(commit.answer, error),
+            (Ok(()), None) => self.take(commit),
+            (Ok(()), Some(due)) if commit.caller.id.is_empty() => self.doubted.push((due, commit)),
+            (Ok(()), Some(_)) => refuse(commit.answer, OVERTAKEN),
+        }
+    }
+
+    fn take(&mut self, Commit { offsets, by, answer, .. }: Commit) {
+        self.commit_order.note(&offsets, by);
+        self.offsets.extend(offsets);
+        self.committers.push(answer);
     }
 
     /// Members commit while they join, before their partitions go to others.

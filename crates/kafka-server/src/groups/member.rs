@@ -40,7 +40,7 @@ pub(super) enum Request {
     Sync(Caller, Vec<(String, Bytes)>, Answer<Bytes>),
     Heartbeat(Caller, Answer<()>),
     Leave(Caller, Answer<()>),
-    Commit(Caller, BTreeMap<PartitionId, Committed>, ConnectionNumber, Answer<()>),
+    Commit(Commit),
     Describe(Answer<Description>),
 }
 
@@ -49,6 +49,19 @@ pub(super) struct Caller {
     pub id: String,
     pub instance: Option<String>,
     pub generation: i32,
+}
+
+pub(super) struct Commit {
+    pub caller: Caller,
+    pub offsets: BTreeMap<PartitionId, Committed>,
+    pub by: ConnectionNumber,
+    pub answer: Answer<()>,
+}
+
+impl Commit {
+    pub fn memory_bytes(&self) -> usize {
+        self.offsets.values().map(|it| size_of::<Committed>() + it.metadata.len()).sum()
+    }
 }
 
 pub(super) struct Joiner {
@@ -111,7 +124,9 @@ impl Request {
         match self {
             Request::Join(_, answer) => answer.is_canceled(),
             Request::Sync(.., answer) => answer.is_canceled(),
-            Request::Heartbeat(_, answer) | Request::Commit(.., answer) => answer.is_canceled(),
+            Request::Heartbeat(_, answer) | Request::Commit(Commit { answer, .. }) => {
+                answer.is_canceled()
+            }
             Request::Describe(answer) => answer.is_canceled(),
             // A consumer that closes does not wait to hear that it has left.
             Request::Leave(..) => false,
@@ -123,9 +138,7 @@ impl Request {
             + match self {
                 Request::Join(joiner, _) => joiner.member.memory_bytes(),
                 Request::Sync(_, assignments, _) => named_bytes(assignments),
-                Request::Commit(_, offsets, ..) => {
-                    offsets.values().map(|it| size_of::<Committed>() + it.metadata.len()).sum()
-                }
+                Request::Commit(commit) => commit.memory_bytes(),
                 Request::Heartbeat(..) | Request::Leave(..) | Request::Describe(_) => 0,
             }
     }

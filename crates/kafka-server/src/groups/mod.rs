@@ -216,7 +216,7 @@ fn ask<T: Send + 'static>(
         let request = request(answer)?;
         let wanted = match &request {
             Request::Describe(_) => GroupUse::Look,
-            Request::Commit(caller, ..) if caller.id.is_empty() => GroupUse::SetOffsets,
+            Request::Commit(commit) if commit.caller.id.is_empty() => GroupUse::SetOffsets,
             _ => GroupUse::Join,
         };
         asker.grant.check_use(wanted, group)?;

@@ -17,7 +17,7 @@ use kafka_protocol::messages::{
 use ledgerline_protocol::topics::Committed;
 
 use super::ask;
-use super::member::{OVERTAKEN, Request};
+use super::member::{Commit, OVERTAKEN, Request};
 use super::membership::caller;
 use crate::Close;
 use crate::connection::Asker;
@@ -58,7 +58,7 @@ pub(crate) fn commit_offsets(
         request.generation_id_or_member_epoch,
     );
     let committed = ask(&asker, &request.group_id, |answer| {
-        Ok(Request::Commit(caller?, offsets, asker.connection, answer))
+        Ok(Request::Commit(Commit { caller: caller?, offsets, by: asker.connection, answer }))
     });
     committed.map(move |committed| {
         if committed == Err(OVERTAKEN) {

@@ -521,16 +521,39 @@ fn members_go_on_over_any_connection_and_go_back_in_a_later_generation() {
     assert_eq!((second.commit(0), committed(&rig)), (Ok(()), 0));
 }
 
-/// A known issue. An operator's tool sends the same request to move a group back.
 #[test]
-#[should_panic = "a confirmed commit was undone"]
-fn a_delayed_commit_from_outside_the_group_undoes_no_newer_one() {
+fn a_commit_from_outside_the_group_undoes_a_newer_one_only_if_its_client_is_still_there() {
     let rig = Rig::new();
-    let [mut old, mut new] = [(); 2].map(|()| rig.connect(coordinator(&rig)));
+    let [mut tool, mut old, mut new] = [(); 3].map(|()| rig.connect(coordinator(&rig)));
     new.ask(8, &commit(GROUP, "", -1, 30));
     old.send(8, &commit(GROUP, "", -1, 20));
-    drop(old.next());
-    assert_eq!(committed(&rig), 30, "a confirmed commit was undone");
+    rig.commit();
+    drop(old);
+    rig.pass(2000);
+    assert_eq!(committed(&rig), 30);
+    // The second would not be doubted by itself, and must not get ahead of the first.
+    [5, 40].into_iter().for_each(|offset| tool.send(8, &commit(GROUP, "", -1, offset)));
+    rig.pass(2000);
+    for _ in 0..2 {
+        assert_eq!(tool.receive::<OffsetCommitResponse>().topics[0].partitions[0].error_code, 0);
+    }
+    assert_eq!(committed(&rig), 40);
+}
+
+/// A known issue. The ledger does not hold whether an offset was a step back.
+#[test]
+#[should_panic = "a confirmed step back was undone"]
+fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    assert_eq!(first.commit(10), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let old = first.reconnect(&rig);
+    assert_eq!([first.commit(25), first.commit(5)], [Ok(()); 2]);
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = true);
+    first.commit_late(old, 20);
+    assert_eq!(committed(&rig), 5, "a confirmed step back was undone");
 }
 
 /// A known issue. The ledger does not hold when a member was last heard. Sessions last 10 s here.

@@ -252,6 +252,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`POST /v1/checkpoints` waited five minutes for another shard](checkpoint-request-hangs.md)
 - [Peers' connections outlasted their certificate's authority](connections-outlasted-their-authority.md)
 - [Many consumers took a node past its memory, and a few could stall the rest](consumers-overrun-memory.md)
+- [A consumer on a slow link was cut off in the middle of every response](slow-consumer-is-cut-off.md)
 - [A cut token file became the token, and an emptied one revoked nothing](cut-and-emptied-token-files.md)
 - [A token file that was cut before a start became the token](token-file-cut-before-a-start.md)
 - [A damaged spill file of outcomes could pass for a divergence](damaged-outcomes-pass-for-a-divergence.md)
@@ -277,6 +278,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The moments after a hotfix could not be restored](hotfix-makes-moments-unrestorable.md)
 - [Records lost the ledger's headers over HTTP](http-hides-headers.md)
 - [HTTP readers went on at an offset of another history](http-readers-skip-records.md)
+- [An HTTP reader skipped records that a power cut of Kafka had moved](http-reader-skips-moved-records.md)
+- [Another writer's records gave an empty page, though records followed](foreign-records-give-an-empty-page.md)
 - [An idempotent producer's events ran twice after a stall](idempotent-events-repeat-after-a-stall.md)
 - [An idle ledger overlooked lost rows, and their repair](idle-ledger-overlooks-damage.md)
 - [One slow listing paused a short retention for minutes](one-slow-listing-pauses-the-retention.md)
@@ -334,6 +337,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Logged events ran again under their producer's next epoch](renumbered-events-run-twice.md)
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
+- [A commit that was delayed on an old connection undid a newer one](delayed-commit-undoes-a-newer-one.md)
+- [A dead member gets a new session from each coordinator](dead-members-get-new-sessions.md)
 - [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
 - [A restore did not notice a lost segment](restore-drops-a-missing-segment.md)
 - [A restore took a changed default](restore-takes-a-changed-default.md)

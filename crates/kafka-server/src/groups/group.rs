@@ -16,10 +16,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Committed, GroupWrite, Membership, PartitionId};
+use ledgerline_protocol::topics::{Committed, GroupRecord, GroupWrite, Membership, PartitionId};
 
+use super::commit_order::{CommitOrder, ConnectionNumber};
 use super::member::{
-    Answer, Caller, Description, Joined, Joiner, Member, RECORDED_STATIC_ID, Request, refuse,
+    Answer, Caller, Commit, Description, Joined, Joiner, Member, OVERTAKEN, RECORDED_STATIC_ID,
+    Request, refuse,
 };
 use crate::Cluster;
 
@@ -29,6 +31,8 @@ const FIRST_REBALANCE_DELAY: Duration = Duration::from_millis(300);
 const LINGER: Duration = Duration::from_secs(60);
 /// A group with members is written at least this often, so that the ledger never forgets it.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+/// How long the end of a connection that its client has given up may take to follow its last request.
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
 /// What a group takes with no members, and a request that waits in one.
 pub(super) const OVERHEAD_BYTES: usize = 512;
 
@@ -80,6 +84,9 @@ pub(super) struct Group {
     /// The commits for the next write.
     offsets: BTreeMap<PartitionId, Committed>,
     committers: Vec<Answer<()>>,
+    commit_order: CommitOrder,
+    /// Commits that count only if their clients are still there at these times. Oldest first.
+    doubted: Vec<(Duration, Commit)>,
     /// The new ids of static members that have restarted, for the next write.
     restarted: Vec<String>,
     call: Option<CallUnderWay>,
@@ -112,13 +119,7 @@ impl Group {
                 _ = answer.send(self.heartbeat(&caller, now))
             }
             (_, Request::Leave(caller, answer)) => _ = answer.send(self.leave(&caller, now)),
-            (_, Request::Commit(caller, offsets, answer)) => match self.may_commit(&caller, now) {
-                Ok(()) => {
-                    self.offsets.extend(offsets);
-                    self.committers.push(answer);
-                }
-                Err(error) => refuse(answer, error),
-            },
+            (_, Request::Commit(commit)) => self.commit(commit, now),
             (_, Request::Describe(answer)) => _ = answer.send(Ok(self.describe())),
         }
         self.advance_if_ready(now);
@@ -126,8 +127,15 @@ impl Group {
 
     /// If the earlier coordinator was in the middle of a rebalance, its members ask to join or to
     /// sync here, and that begins it again.
-    pub fn handle_loaded(&mut self, epoch: Epoch, membership: Membership, now: Duration) {
+    pub fn handle_loaded(
+        &mut self,
+        epoch: Epoch,
+        GroupRecord { membership, offsets }: GroupRecord,
+        next_connection: ConnectionNumber,
+        now: Duration,
+    ) {
         self.known_at = epoch;
+        self.commit_order = CommitOrder::loaded(&offsets, next_connection);
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
         // A member can take a whole session to notice that its coordinator is silent.
@@ -180,6 +188,13 @@ impl Group {
         self.may_have_rival = may_have_rival;
         self.deferred.retain(|request| !request.is_abandoned());
         self.committers.retain(|answer| !answer.is_canceled());
+        self.doubted.retain(|(_, commit)| !commit.answer.is_canceled());
+        for (_, commit) in Vec::from_iter(self.doubted.extract_if(.., |(due, _)| *due <= now)) {
+            match self.may_commit(&commit.caller, now) {
+                Ok(()) => self.take(commit),
+                Err(error) => refuse(commit.answer, error),
+            }
+        }
         let is_overdue = match self.phase {
             Phase::Loading | Phase::Advancing => return,
             Phase::Joining { deadline, .. } | Phase::Syncing { deadline } => now >= deadline,
@@ -240,7 +255,7 @@ impl Group {
         }
         let (Request::Sync(caller, ..)
         | Request::Heartbeat(caller, _)
-        | Request::Commit(caller, ..)) = request
+        | Request::Commit(Commit { caller, .. })) = request
         else {
             return false;
         };
@@ -255,7 +270,8 @@ impl Group {
         let members = self.members.values().map(Member::memory_bytes);
         let offsets = self.offsets.values().map(|it| size_of::<Committed>() + it.metadata.len());
         let waiting = members.chain(offsets).chain(self.deferred.iter().map(Request::memory_bytes));
-        OVERHEAD_BYTES * (1 + self.committers.len()) + waiting.sum::<usize>()
+        let doubted = self.doubted.iter().map(|(_, commit)| OVERHEAD_BYTES + commit.memory_bytes());
+        OVERHEAD_BYTES * (1 + self.committers.len()) + waiting.chain(doubted).sum::<usize>()
     }
 
     /// Kafka's name for its phase, unless it is still loading.
@@ -394,6 +410,26 @@ impl Group {
         Ok(())
     }
 
+    /// An operator's tool is no member, and may move a group back over any connection without ever
+    /// asking twice. So such a commit is not refused, but waits to see whether its client has hung up.
+    fn commit(&mut self, commit: Commit, now: Duration) {
+        let is_overtaken = self.commit_order.is_overtaken(&commit.offsets, commit.by);
+        let ahead = self.doubted.iter().find(|(_, earlier)| earlier.by == commit.by);
+        let due = ahead.map(|(due, _)| *due).or(is_overtaken.then_some(now + HANG_UP_PATIENCE));
+        match (self.may_commit(&commit.caller, now), due) {
+            (Err(error), _) => refuse(commit.answer, error),
+            (Ok(()), None) => self.take(commit),
+            (Ok(()), Some(due)) if commit.caller.id.is_empty() => self.doubted.push((due, commit)),
+            (Ok(()), Some(_)) => refuse(commit.answer, OVERTAKEN),
+        }
+    }
+
+    fn take(&mut self, Commit { offsets, by, answer, .. }: Commit) {
+        self.commit_order.note(&offsets, by);
+        self.offsets.extend(offsets);
+        self.committers.push(answer);
+    }
+
     /// Members commit while they join, before their partitions go to others.
     fn may_commit(&mut self, caller: &Caller, now: Duration) -> Result<(), ResponseError> {
         if caller.generation < 0 && caller.id.is_empty() && self.members.is_empty() {
@@ -461,6 +497,7 @@ impl Group {
 
     fn begin_generation(&mut self, now: Duration) {
         self.generation = self.next_generation();
+        self.commit_order.begin_generation();
         let Some((leader, first)) =
             self.members.get_key_value(&self.leader).or(self.members.first_key_value())
         else {

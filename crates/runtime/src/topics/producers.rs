@@ -38,7 +38,7 @@ struct State {
     sent: BTreeMap<u64, Waiter>,
     /// For the next replica, oldest first.
     held: Vec<Waiter>,
-    /// Since when batches have waited here, with no verdict on any.
+    /// Since when batches that want an answer have waited here, with no verdict on any.
     unanswered_since: Option<Instant>,
     /// Since when epochs have been under way, with none done and no verdict.
     unfinished_since: Option<Instant>,
@@ -169,7 +169,9 @@ impl State {
     }
 
     fn review_stall(&mut self) {
-        let is_waiting = !(self.sent.is_empty() && self.held.is_empty());
+        // A batch that is sent only once can wait minutes for its schema, while the ledger runs.
+        let mut waiters = self.sent.values().rev().chain(&self.held);
+        let is_waiting = waiters.any(|waiter| !waiter.batch.is_sent_once);
         self.unanswered_since =
             is_waiting.then(|| self.unanswered_since.unwrap_or_else(Instant::now));
         if self.resumed.is_some() && !self.is_stalled() {
@@ -252,6 +254,16 @@ mod tests {
             panic!("nothing was withdrawn")
         };
         assert_eq!(numbers, [batches[1].ticket.number]);
+    }
+
+    #[test]
+    fn a_batch_that_wants_no_answer_may_wait_for_its_schema_without_a_stall() {
+        let (producers, (inputs, _given)) = (Producers::default(), Inputs::new());
+        producers.hand_over(Ticket::FIRST.node, &inputs);
+        let batch = batch_of(ProducerId::of_connection(Epoch(0), 1));
+        let _verdicts = producers.send(vec![Produced { is_sent_once: true, ..batch }]);
+        std::thread::sleep(STALLED_AFTER);
+        assert!(producers.stall().is_none());
     }
 
     #[test]

@@ -336,6 +336,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
 - [A commit that was delayed on an old connection undid a newer one](delayed-commit-undoes-a-newer-one.md)
 - [A dead member gets a new session from each coordinator](dead-members-get-new-sessions.md)
+- [One batch that waited for its schema blocked a node's idempotent producers](waiting-batch-blocks-idempotent-producers.md)
+- [A restarted static, cooperative consumer left partitions with nobody](restarted-member-strands-partitions.md)
+- [An outage of a minute ended a static consumer for good](outage-fences-a-static-consumer.md)
 - [A replica that could not reach the registry kept its lanes](replica-without-the-registry.md)
 - [A restore did not notice a lost segment](restore-drops-a-missing-segment.md)
 - [A restore took a changed default](restore-takes-a-changed-default.md)

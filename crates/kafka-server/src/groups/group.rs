@@ -320,12 +320,11 @@ impl Group {
         if !is_same_kind || !member.protocols.iter().any(|(name, _)| is_shared(name)) {
             return refuse(answer, ResponseError::InconsistentGroupProtocol);
         }
-        // With most clients only the leader looks for new partitions, and only while it runs.
-        let leads = earlier.as_ref() == Some(&self.leader);
-        let may_go_on = is_new
-            && matches!(self.phase, Phase::Stable)
-            && (!leads || self.assigns_every_partition(&cluster));
-        if leads {
+        // A member that restarts may have been due to ask for a rebalance: a leader for new
+        // partitions, or a cooperative member for those that it was giving up.
+        let may_go_on =
+            is_new && matches!(self.phase, Phase::Stable) && self.assigns_every_partition(&cluster);
+        if earlier.as_ref() == Some(&self.leader) {
             self.leader = id.clone();
         }
         let mut replaced = earlier.and_then(|id| self.members.remove(&id));
@@ -456,7 +455,8 @@ impl Group {
         let is_newest = |current: &String| {
             current.ends_with(RECORDED_STATIC_ID) || !self.members[current].is_inherited()
         };
-        let is_rival = |current: &String| current != id && is_newest(current);
+        // Being fenced is fatal to a client, and one without an id has only given its session up.
+        let is_rival = |current: &String| !id.is_empty() && current != id && is_newest(current);
         if self.member_of(instance).is_some_and(is_rival) {
             return Err(ResponseError::FencedInstanceId);
         }

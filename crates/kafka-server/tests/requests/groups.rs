@@ -222,14 +222,42 @@ fn an_id_that_an_earlier_release_recorded_fences_nobody() {
     assert_eq!(second.heartbeat(), Err(UnknownMemberId));
 }
 
+/// librdkafka forgets its id when its session ends, and then sends a commit that it had put off.
 #[test]
-fn a_static_leader_that_restarts_still_leads_and_misses_no_new_partition() {
+fn a_static_member_that_has_forgotten_its_id_is_not_fenced() {
     let rig = Rig::new();
+    let (_first, mut second) = pair(&rig);
+    let request = commit(GROUP, "", 1, 5).with_group_instance_id(second.instance.map(text));
+    let error = second.client.ask(8, &request).topics[0].partitions[0].error_code;
+    assert_eq!(outcome(error), Err(UnknownMemberId));
+}
+
+fn join_for_results(instance: &str) -> JoinGroupRequest {
     let mut subscription = vec![0, 0];
     let topics = ConsumerProtocolSubscription::default().with_topics(vec![text(RESULTS)]);
     topics.encode(&mut subscription, 0).unwrap();
-    let mut request = join("").with_group_instance_id(Some(text("only")));
+    let mut request = join("").with_group_instance_id(Some(text(instance)));
     request.protocols[0].metadata = subscription.into();
+    request
+}
+
+/// The first round of a cooperative rebalance assigns a partition that moves to nobody.
+#[test]
+fn a_static_member_that_restarts_between_two_rounds_strands_no_partition() {
+    let rig = Rig::new();
+    let (mut leader, mut other) = (Consumer::new(&rig), Consumer::new(&rig));
+    leader.client.send(9, &join_for_results("leader"));
+    other.client.send(9, &join_for_results("other"));
+    settle(&rig, &mut [&mut leader, &mut other]);
+    assert_eq!(leader.joined.leader, leader.joined.member_id);
+    let mut again = rig.connect(coordinator(&rig));
+    again.send(9, &join_for_results("other"));
+    assert_eq!(leader.heartbeat(), Err(RebalanceInProgress));
+}
+
+#[test]
+fn a_static_leader_that_restarts_still_leads_and_misses_no_new_partition() {
+    let (rig, request) = (Rig::new(), join_for_results("only"));
     let start = |version| {
         let mut client = rig.connect(coordinator(&rig));
         client.send(version, &request);

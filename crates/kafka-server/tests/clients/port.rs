@@ -187,13 +187,15 @@ fn produce_a_megabyte() -> Vec<u8> {
 #[test]
 fn a_slow_link_carries_a_large_response_and_a_large_request_but_a_trickle_is_ended() {
     let (stage, request) = (Stage::start(), produce_a_megabyte());
-    let [mut consumer, mut producer, mut trickler] = [(); 3].map(|()| connect(&stage));
+    let mut producer = connect(&stage);
     (0..8).for_each(|_| drop(exchange(&producer, &request).unwrap()));
+    let mut consumer = connect(&stage);
     consumer.write_all(&sized(FETCH)).unwrap();
     let mut length = [0; 4];
     consumer.read_exact(&mut length).unwrap();
     let (mut response, request) = (vec![0; u32::from_be_bytes(length) as usize], sized(&request));
     assert!(response.len() > 8_000_000);
+    let mut trickler = connect(&stage);
     trickler.write_all(&request[..100]).unwrap();
 
     const STEP_BYTES: usize = 24_000;

@@ -84,7 +84,7 @@ pub fn pass_over_foreign_records(site: &Site) {
     let (_, place) = page(site, "");
     write_foreign(site, 30, 100_000);
     publish(site, 1..2);
-    let (ids, place) = page(site, &place);
+    let (ids, place) = page(site, &format!("{place}&wait_ms=10000"));
     assert_eq!(ids, [1]);
 
     let stranger: BaseProducer = producer(site).set("transactional.id", "other").create().unwrap();

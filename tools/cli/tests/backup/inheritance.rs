@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use ledgerline_config::LONGEST_RECEIPT;
+
 use crate::site::{SMALL, Site, assert_holds};
 use crate::traffic::Traffic;
 
@@ -66,7 +68,7 @@ fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
     let began = std::time::Instant::now();
     let _new = site.serve("new", "--from export");
     assert_holds(&site.read("new.log"), "so that no retry runs again");
-    assert!(began.elapsed().as_secs() >= 3);
+    assert!(began.elapsed().as_secs() >= 3 + LONGEST_RECEIPT.as_secs());
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use ledgerline_config::LONGEST_RECEIPT;
+
 use crate::inheritance::{site_with_a_lost_ledger, write_file};
 use crate::regions::Region;
 use crate::site::{SMALL, Site, assert_holds, eventually};
@@ -135,7 +137,8 @@ fn a_shorter_window_in_the_new_file_does_not_shorten_the_wait_for_retries() {
 
     let began = Instant::now();
     let _new = site.serve("new", "--from export");
-    assert!(began.elapsed().as_secs() >= WINDOW_S, "`serve` has not waited");
+    let due = Duration::from_secs(WINDOW_S) + LONGEST_RECEIPT;
+    assert!(began.elapsed() >= due, "`serve` has not waited");
     let began = Instant::now();
     site.succeeds("init --config cluster.toml --from export");
     assert!(began.elapsed().as_secs() >= WINDOW_S, "`init` has not waited");

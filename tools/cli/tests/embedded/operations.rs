@@ -169,12 +169,9 @@ fn a_request_for_a_checkpoint_is_told_why_the_disk_takes_none() {
     let obstacle = site.dir().join("checkpoints/data");
     std::fs::write(&obstacle, "a file where the results must go").unwrap();
     server.client.post(crate::support::TRANSFER, transfer("t", 1, 2, 1));
-    // A request ends after 10 s, even if the upload has yet to fail.
-    eventually("a request is told why", || {
-        let (status, answer) = server.client.try_post("/v1/checkpoints", "").unwrap();
-        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{answer}");
-        answer.contains("checkpoints/data").then_some(())
-    });
+    let (status, answer) = server.client.try_post("/v1/checkpoints?wait_ms=20000", "").unwrap();
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{answer}");
+    assert!(answer.contains("checkpoints/data"), "{answer}");
     std::fs::remove_file(obstacle).unwrap();
     eventually("the checkpoint is complete", || {
         server

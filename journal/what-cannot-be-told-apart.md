@@ -57,11 +57,9 @@ differs. The documents of 0.2.0 promise the first that an export starts a ledger
 
 A ledger has two backups, and its own region is lost. A restore from the second reads the same files whether or not a ledger
 has taken over from the first, which may be out of reach too. Refusing would defeat the purpose of a second backup.
-(`only_one_ledger_takes_over_from_two_backups_of_the_same_ledger`)
+(`a_takeover_from_a_backup_that_is_out_of_reach_prevents_a_second`)
 
-That is a proof only while the other locations cannot be reached. Backups could list each other, and a restore could ask those
-that answer. That was not built: it needs new documents and the other locations' credentials, and takes an operator who fences
-and restores twice.
+That is a proof only while the other location cannot be read. If it can, [the takeover is refused](bugs/two-backups-two-heirs.md).
 
 ## An HTTP reader that sends no history
 

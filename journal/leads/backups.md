@@ -19,8 +19,8 @@
 | An export joins tables in other formats. | [Fixed](../bugs/export-joins-other-tables.md). |
 | A repeated `init --from` takes unreadable tables for the same ones. | [Fixed](../bugs/repeated-init-passes-unreadable-tables.md). |
 | `snapshot export` sends `wait_ms`, which nodes of 0.2.0 refuse. | Left as it is. Minor releases do not work together, the refusal harms nothing, and a fallback would serve only old nodes. The upgrade steps say to export with the old binary. |
-| Two backups of one ledger can each appoint an heir. | [Real, and not fixed](../what-cannot-be-told-apart.md#a-takeover-from-another-backup). It has an expected failure. |
-| A failed `local up --from-backup` deletes the heir's token. | Tried and failed to reproduce: too large a `memory_mib` does not keep the nodes from starting. It is real by the code, and the refusal names the file to delete. |
+| Two backups of one ledger can each appoint an heir. | [Fixed](../bugs/two-backups-two-heirs.md) if the second backup knows of the first, and that can be read. [Impossible](../what-cannot-be-told-apart.md#a-takeover-from-another-backup) if it cannot, which has an expected failure. |
+| A failed `local up --from-backup` deletes the heir's token. | [Fixed](../bugs/failed-local-up-removes-the-heir.md). |
 | The archive stays if a node restarts after the report is removed. | Fixed earlier: every archiver begins by looking for pieces. |
 | `status` shows `WAITING` events after a restore onto Kafka. | Reading showed no cause. It did not show after a takeover onto new topics, or onto the same sources with `--start export`, tried once each. |
 | One node's `retention_mib` or `allow_event_loss_*` acts on the whole ledger. | [Fixed earlier](../ledger-settings.md). |
@@ -40,4 +40,4 @@
 | Requests end as unknown when epochs first become very slow. | Not begun. [A retry with the same key gets the answer](../bugs/slow-epochs-make-every-post-stale.md). It has an expected failure. |
 | A backup gets a gap if archiving takes over 15 s. | Fixed earlier: the log waits 300 s beyond the next checkpoint. The archive's 12 hours are a documented limit. |
 | Two moments around accepted changes and an index's switch cannot be restored. | Not begun. |
-| `backup lost-events` gives no native offsets, and may list a refused batch. | Not begun. Both need a replay. The second has an expected failure. |
+| `backup lost-events` gives no native offsets, and may list a refused batch. | [Fixed](../bugs/lost-events-lists-refused-batches.md). |

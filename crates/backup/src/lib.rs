@@ -14,6 +14,7 @@
 //! documents/    the identity, configurations and verdicts, in bundles that are each stored twice
 //! lease*.json   the lease that binds the ledger's nodes, if any, and that it has ended
 //! fence*.json   that it is fenced, and where it ends
+//! others.json   the ledger's other backups, if it has any
 //! heir.json     which ledger has taken over
 //! ```
 //!
@@ -31,10 +32,12 @@ mod heir;
 mod log;
 mod lost;
 mod moments;
+mod others;
 mod points;
 mod report;
 mod retention;
 mod stretches;
+mod verdicts;
 mod verify;
 
 use std::path::Path;
@@ -58,6 +61,7 @@ pub use self::follow::{Follower, Settings, Totals};
 pub use self::log::LogReader;
 pub use self::lost::LostEvent;
 pub use self::moments::{Moment, Route, Span};
+pub use self::others::note_other_backups;
 pub use self::points::Point;
 pub use self::report::{Access, Report};
 pub use self::verify::Findings;
@@ -124,6 +128,7 @@ pub struct Backup {
     /// The files of checkpoints lie where a checkpoint store has them, so that one can read them.
     store: CheckpointStore,
     files: Files,
+    location: Arc<CheckpointsConfig>,
     root: Root,
     fence: Option<Arc<Fence>>,
 }
@@ -136,8 +141,11 @@ impl Backup {
         ensure!(url.contains("://") || Path::new(url).is_dir(), lacking());
         let store = CheckpointStore::open(location)?.for_a_long_command();
         let root = Root::find(&store.files()).await.map_err(of_backup)?;
-        let backup =
-            Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)?;
+        let backup = Backup::of(
+            store,
+            location,
+            root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?,
+        )?;
         let fence = backup.files.find(fence::FENCE).await.map_err(of_backup)?;
         Ok(Backup { fence: fence.map(Arc::new), ..backup })
     }
@@ -172,7 +180,7 @@ impl Backup {
                 files.decode(ROOT, &files.create(ROOT, own).await?)?
             }
         };
-        let backup = Backup::of(store, root)?;
+        let backup = Backup::of(store, location, root)?;
         ensure!(
             backup.ledger() == identity.ledger,
             "{url} holds the backup of another ledger, {:016x}, and this one is {:016x}. Each needs a \
@@ -191,7 +199,11 @@ impl Backup {
         }
     }
 
-    fn of(store: CheckpointStore, root: Root) -> anyhow::Result<Backup> {
+    fn of(
+        store: CheckpointStore,
+        location: &CheckpointsConfig,
+        root: Root,
+    ) -> anyhow::Result<Backup> {
         ensure!(
             root.format <= FORMAT,
             "the backup {} is in format {}, but this binary reads only up to {FORMAT}; run the \
@@ -199,7 +211,13 @@ impl Backup {
             store.url(),
             root.format
         );
-        Ok(Backup { files: store.files(), store, root, fence: None })
+        Ok(Backup {
+            files: store.files(),
+            store,
+            location: Arc::new(location.clone()),
+            root,
+            fence: None,
+        })
     }
 
     /// Where it is, for messages.

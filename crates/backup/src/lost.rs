@@ -3,7 +3,7 @@
 //! Each lane is read to its own end, also beyond the last whole epoch. So the list errs towards
 //! events that were never acknowledged, and misses none that was.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,20 +13,16 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_order_log::Records;
-use ledgerline_protocol::batch::{Batch, Run, Scratch};
+use ledgerline_protocol::batch::{Batch, Scratch};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::topics::{Produced, ProducerId};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Partition, Position};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Partition};
 use ledgerline_support::packing::Unpacker;
 use tokio::time::timeout;
 
-use crate::chunk::Cursor;
 use crate::{Backup, Fence, LogSource, archive};
 
 const PATIENCE: Duration = Duration::from_secs(60);
-/// The longest that Kafka's stock clients retry a batch by default.
-const RETRY_WINDOW_MS: u64 = 300_000;
 
 /// An event that the backup lacks.
 pub struct LostEvent<'a> {
@@ -34,22 +30,10 @@ pub struct LostEvent<'a> {
     pub epoch: Epoch,
     /// Where it came from.
     pub partition: Partition,
-    /// Its offset, if it came from an outside Kafka.
+    /// Its offset, unless it was posted.
     pub offset: Option<i64>,
     /// Its value, key and headers.
     pub record: Record<'a>,
-    /// Whether the backup holds an earlier try of its producer's batch, which has probably counted.
-    pub is_retry: bool,
-}
-
-/// What all tries of a producer's batch have in common.
-type BatchId = (Partition, ProducerId, u16, u32, u32);
-
-fn tries(batch: &Batch) -> impl Iterator<Item = (BatchId, &Produced)> {
-    batch.produced().iter().filter(|it| !it.is_put_off()).map(|it| {
-        let stamp = it.stamp;
-        ((it.partition, stamp.producer, stamp.producer_epoch, stamp.sequence, stamp.count), it)
-    })
 }
 
 struct Lane {
@@ -102,11 +86,10 @@ impl Backup {
                 unpacker: Unpacker::default(),
             }))
         };
-        let Cursor { mut checkpoint, mut configuration, .. } = fence.after.clone();
-        let (saved, tried) =
-            (store.newest_manifest().await?.epoch(), self.last_tries(fence).await?);
-        let (mut lanes, mut listed, mut scratch) =
-            (open(&checkpoint), BTreeSet::new(), Scratch::default());
+        let mut checkpoint = fence.after.checkpoint.clone();
+        let saved = store.newest_manifest().await?.epoch();
+        let mut judge = self.judge_after(fence, store).await?;
+        let (mut lanes, mut scratch) = (open(&checkpoint), Scratch::default());
         loop {
             let (epoch, mut batches) = (checkpoint.epoch.next(), Vec::new());
             for (lane, state) in lanes.iter_mut().zip(&mut checkpoint.lanes) {
@@ -125,54 +108,20 @@ impl Backup {
                 return Ok(());
             }
             checkpoint.epoch = epoch;
-            let mut list = |run: &Run, is_retry| {
-                let partition = run.partition;
-                let is_outside = run.produced.is_empty() && !partition.is_posted();
-                run.read(&mut scratch, |record| {
-                    let offset = is_outside.then_some(record.offset);
-                    visit(LostEvent { epoch, partition, offset, record, is_retry })
-                })
-            };
             for batch in &batches {
-                batch.runs.iter().try_for_each(|run| list(run, false))?;
-                for (id, it) in tries(batch).filter(|(id, _)| listed.insert(*id)) {
-                    let (partition, count) = (it.partition, it.stamp.count);
-                    let (to, produced) =
-                        (Position::new(-1, count.into()), vec![(count, it.bytes.clone())]);
-                    list(
-                        &Run { partition, to, count, records: Bytes::new(), produced },
-                        tried.contains(&id),
-                    )?;
+                for run in batch.runs.iter().chain(&judge.admit(batch)?) {
+                    let partition = run.partition;
+                    run.read(&mut scratch, |record| {
+                        let offset = (!partition.is_posted()).then_some(record.offset);
+                        visit(LostEvent { epoch, partition, offset, record })
+                    })?;
                 }
             }
             if batches.len() == lanes.len() && batches[0].header.boundary == Boundary::Configuration
             {
-                let before = store.identity_in(configuration).await?.layout;
-                let next = store.successor_of(configuration).await?;
-                let next =
-                    next.context("the checkpoint store lacks the ledger's next configuration")?;
-                configuration = next.configuration();
-                checkpoint.deal_lanes(&before, &next.identity.layout, configuration);
+                judge.reconfigure(store, Some(&mut checkpoint)).await?;
                 lanes = open(&checkpoint);
             }
         }
-    }
-
-    /// The producers' batches of the backup's last minutes.
-    async fn last_tries(&self, fence: &Fence) -> Result<BTreeSet<BatchId>> {
-        let (stretch, last) = (fence.point.stretch, fence.reach.cursor.epoch());
-        let mut points = self.points().await?;
-        points.retain(|point| point.stretch == stretch);
-        let early = points.iter().rfind(|it| it.time_ms + RETRY_WINDOW_MS <= fence.after.time_ms);
-        let first = early.or(points.first()).map_or(last, |point| point.epoch).next();
-        let (log, mut unpacker, mut found) =
-            (self.log(stretch), Unpacker::default(), BTreeSet::new());
-        for epoch in (first.0..=last.0).map(Epoch) {
-            for logged in log.epoch(epoch, last).await?.batches {
-                let batch = Batch::decode(self.ledger(), &unpacker.unpack(logged.record))?;
-                found.extend(batch.iter().flat_map(tries).map(|(id, _)| id));
-            }
-        }
-        Ok(found)
     }
 }

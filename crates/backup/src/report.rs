@@ -1,9 +1,13 @@
 //! What a follower tells its ledger, through a document in the ledger's own store.
 
-use ledgerline_checkpoints::{CheckpointStore, Result};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use ledgerline_checkpoints::{CheckpointStore, Files, Result};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 const REPORTS: &str = "backups/reports";
@@ -86,6 +90,21 @@ impl Report {
         let (anonymous, credentials) =
             (anonymous || !can_sign, own.credentials.clone().filter(|_| is_own_server));
         Some(CheckpointsConfig { url, endpoint, region, anonymous, credentials, more: Vec::new() })
+    }
+
+    /// The files at that [location](Self::location).
+    pub async fn open(&self, own: &CheckpointsConfig) -> anyhow::Result<Files> {
+        let location = self.location(own).context("its server is unknown")?;
+        let open = move || {
+            // Opening a folder that is missing would create it.
+            let url = &location.url;
+            ensure!(
+                url.contains("://") || Path::new(url).is_dir(),
+                "this machine lacks that folder"
+            );
+            Ok(CheckpointStore::open(&location)?.files())
+        };
+        spawn_blocking(open).await?
     }
 
     /// All that a ledger has just now.

@@ -11,7 +11,7 @@ use ledgerline_protocol::Epoch;
 /// A stamp is one flight old at first. The request may wait another for a batch, and runs in a third.
 const FLIGHTS: u32 = 4;
 /// A lane's time gets no further ahead of its finished epochs.
-const LONGEST_FLIGHT: Duration = crate::sequencer::clock::LONGEST_STEP;
+const LONGEST_FLIGHT: Duration = ledgerline_protocol::batch::LONGEST_STEP;
 
 /// Times one epoch after another, from the order log until every shard has done it.
 #[derive(Default)]

@@ -14,18 +14,10 @@ use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::Epoch;
-
-/// The most that one batch or one stall moves the time, so that neither an outage nor a clock that
-/// leaps expires everything at once.
-pub(crate) const LONGEST_STEP: Duration = Duration::from_secs(60);
+use ledgerline_protocol::batch::LONGEST_STEP;
 
 /// If any table expires, even an idle ledger has a checkpoint this often.
 pub(crate) const IDLE_STEP: Duration = Duration::from_secs(30);
-
-/// The time of a batch that claims this one, after a batch of the time `before`.
-pub(crate) fn bounded(claimed: LedgerTime, before: LedgerTime) -> LedgerTime {
-    claimed.clamp(before, before.plus(LONGEST_STEP))
-}
 
 pub(crate) struct Clock {
     time: Duration,

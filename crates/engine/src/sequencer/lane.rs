@@ -165,7 +165,7 @@ impl Lane {
         if !self.reached_end {
             *replayed = *epoch;
         }
-        batch.header.time = super::clock::bounded(batch.header.time, state.time);
+        batch.header.time = batch.header.time_after(state.time);
         // The first run may have had no checkpoint here, so nothing published may depend on this one.
         let logged = batch.header.boundary;
         if self.ends_at == Some(*epoch) {

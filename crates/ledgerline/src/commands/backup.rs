@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_backup::{Backup, Findings, Moment, Settings, Span};
+use ledgerline_backup::{Backup, Findings, Moment, Settings, Span, note_other_backups};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
@@ -128,6 +128,7 @@ impl BackupCommand {
                 tokio::select! {
                     totals = follow(&config, &to, settings, shutdown_signal()) => println!("{}", totals?),
                     refused = grant_lease(&config, &to, lease) => match refused? {},
+                    failed = note_other_backups(&config.checkpoints, &to) => match failed? {},
                 }
                 Ok(())
             }

@@ -128,7 +128,7 @@ pub(super) async fn list_lost_events(
         let stream = streams.get(usize::from(event.partition.stream.0));
         let stream = stream.context("an event is of a stream that this version lacks")?;
         count += 1;
-        Ok(writeln!(out, "{}", line(&stream.name, value, &event))?)
+        Ok(writeln!(out, "{}", line(&stream.name, value, &event, identity.kafka.is_none()))?)
     };
     backup.lost_events(fence, (&store, log), print).await?;
     out.flush()?;
@@ -136,7 +136,7 @@ pub(super) async fn list_lost_events(
     Ok(())
 }
 
-fn line(stream: &str, value: &[u8], event: &LostEvent) -> Value {
+fn line(stream: &str, value: &[u8], event: &LostEvent, is_native: bool) -> Value {
     let mut line = json!({"epoch": event.epoch, "stream": stream, "value": text(value)});
     if !event.partition.is_posted() {
         let metadata = event.record.metadata;
@@ -144,9 +144,9 @@ fn line(stream: &str, value: &[u8], event: &LostEvent) -> Value {
         line["key"] = metadata.key.map(text).into();
         line["headers"] =
             metadata.headers().map(|(name, value)| json!([text(name), value.map(text)])).collect();
-        match event.offset {
-            Some(offset) => line["offset"] = offset.into(),
-            None => line["retry"] = event.is_retry.into(),
+        line["offset"] = event.offset.into();
+        if is_native {
+            line["retry"] = false.into();
         }
     }
     line

@@ -11,6 +11,7 @@ mod run;
 mod sections;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime, Rules};
@@ -39,6 +40,10 @@ const CONTENT_AT: usize = DIGEST_AT + 8;
 /// A result's position is its lane times this, plus its place in the batch.
 pub const POSITIONS_PER_LANE: usize = 1_000_000;
 
+/// The most that one batch or one stall moves the time, so that neither an outage nor a clock that
+/// leaps expires everything at once.
+pub const LONGEST_STEP: Duration = Duration::from_secs(60);
+
 /// What a batch says about itself.
 #[derive(Clone, Copy, Default)]
 pub struct Header {
@@ -57,6 +62,13 @@ pub struct Header {
     pub boundary: Boundary,
     /// The lane's time, by which it forgets keys. Lane 0's is also the ledger's time in the epoch.
     pub time: LedgerTime,
+}
+
+impl Header {
+    /// The time that counts for its batch, after a batch of the time `before`.
+    pub fn time_after(&self, before: LedgerTime) -> LedgerTime {
+        self.time.clamp(before, before.plus(LONGEST_STEP))
+    }
 }
 
 /// The rules by which an epoch is planned. They decide which large reads wait for a later epoch, and

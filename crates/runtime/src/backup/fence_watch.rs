@@ -6,16 +6,14 @@
 //! ends its renewals.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use futures::future::select_ok;
 use ledgerline_backup::{Replaced, Report, shows_fence};
 use ledgerline_checkpoints::{CheckpointStore, Files, patiently};
 use ledgerline_config::CheckpointsConfig;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Backups;
@@ -89,20 +87,10 @@ impl<'a> FenceWatch<'a> {
         let opened = self.opened.lock().remove(&report.url);
         let files = match opened {
             Some(files) => files,
-            None => {
-                let location = report.location(self.own).context("its server is unknown")?;
-                spawn_blocking(move || open(&location)).await??
-            }
+            None => report.open(self.own).await?,
         };
         let is_fenced = shows_fence(&files, self.ledger).await?;
         self.opened.lock().insert(report.url.clone(), files);
         Ok(is_fenced)
     }
-}
-
-fn open(location: &CheckpointsConfig) -> Result<Files> {
-    // Opening a folder that is missing would create it.
-    let url = &location.url;
-    ensure!(url.contains("://") || PathBuf::from(url).is_dir(), "this machine lacks that folder");
-    Ok(CheckpointStore::open(location)?.files())
 }

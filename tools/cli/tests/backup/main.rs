@@ -15,5 +15,6 @@ mod returns;
 mod settings;
 mod site;
 mod start_overs;
+mod takeovers;
 mod topics;
 mod traffic;

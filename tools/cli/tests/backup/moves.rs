@@ -161,6 +161,8 @@ fn a_move_from_kafka_needs_the_flag_unless_all_was_published_and_its_offsets_go_
     drop(early);
     site.refuses_to_serve("hasty", "--from-backup early", FLAG);
     site.serve("hasty", &format!("--from-backup early {FLAG}")).stop();
+    // It has answered nobody, so it may give way to another heir.
+    std::fs::remove_file(site.path("early/heir.json")).unwrap();
 
     site.succeeds(END);
     eventually("the follower knows", || {

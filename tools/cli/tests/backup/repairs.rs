@@ -29,7 +29,7 @@ fn files_of(site: &Site, folder: &str, epoch: u64, extension: &str) -> Vec<PathB
     files
 }
 
-fn back_up_a_checkpoint(site: &Site, traffic: &Traffic) -> u64 {
+pub fn back_up_a_checkpoint(site: &Site, traffic: &Traffic) -> u64 {
     traffic.send(&site.url("old"), 3);
     let epoch = traffic.checkpoint(&site.url("old"));
     eventually("it is copied", || files_of(site, "points", epoch, ".json").pop());

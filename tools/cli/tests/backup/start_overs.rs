@@ -169,19 +169,3 @@ fn a_flag_that_names_the_risk_skips_the_wait_for_retries() {
     let said = site.up("cluster", &format!("{shape} {SMALL} {flags}")) + &site.read("new.log");
     assert!(!said.contains("so that no retry runs again"), "{said}");
 }
-
-/// An expected failure: see the known issues.
-#[test]
-#[should_panic(expected = "second serves")]
-fn only_one_ledger_takes_over_from_two_backups_of_the_same_ledger() {
-    let site = Site::new();
-    let _old = site.serve("old", "--from tables");
-    let _followers = ["near", "far"].map(|backup| site.follow("old", backup));
-    site.succeeds("snapshot export --config old/ledgerline.toml --final");
-    for backup in ["near", "far"] {
-        let fence = format!("backup fence --from {backup}");
-        eventually("the backup is fenced", || site.run(&fence).ok());
-    }
-    let _first = site.serve("first", "--from-backup near");
-    site.refuses_to_serve("second", "--from-backup far", "has already taken over");
-}

@@ -1,6 +1,7 @@
 //! `local up` and `local down`.
 //!
-//! A first start either succeeds or leaves nothing behind. Every later one only repairs.
+//! A first start either succeeds or leaves nothing behind, unless it has taken over from a backup.
+//! Every later one only repairs.
 //! Ctrl-C or SIGTERM ends the processes that this start began, and no others.
 
 use std::fs;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
@@ -176,6 +178,14 @@ impl Up {
         let mut cluster = Cluster::new(dir, shape);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {
+            if cluster.shape.created && self.may_take_over(&cluster) {
+                cluster.stop(STOP_PATIENCE);
+                let _ = cluster.write_listing();
+                return Err(error.context(
+                    "the cluster did not start. It is kept, as it has taken over from the backup; \
+                     repeat this command once the cause is mended",
+                ));
+            }
             // If removing is cut short, the next start must not take the remains for a cluster.
             if std::mem::take(&mut cluster.shape.created) {
                 let _ = cluster.write_shape();
@@ -184,6 +194,17 @@ impl Up {
             return Err(error.context("the cluster did not start, and has been removed"));
         }
         Ok(cluster)
+    }
+
+    /// The backup allows no other heir, and this one may have answered. So in doubt, it says yes.
+    fn may_take_over(&self, cluster: &Cluster) -> bool {
+        let own = Config::load(&cluster.config_file()).ok().map(|config| config.checkpoints);
+        match self.backup.resolve(own.as_ref()) {
+            Ok(Some((location, Moment::Latest))) => {
+                block_on(Backup::open(&location)).map_or(true, |backup| backup.fence().is_some())
+            }
+            resolved => resolved.is_err(),
+        }
     }
 
     fn start_first_time(&self, cluster: &mut Cluster, tuning: Tuning) -> Result<()> {

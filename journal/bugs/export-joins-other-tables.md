@@ -6,7 +6,7 @@
 
 **The cause.** The export looked only for the names that it writes itself, and a load looks for many more.
 
-**The fix.** Both now use one rule for what looks like a table. Subfolders no longer keep an export from loading, if it counts the
+**The fix.** An export now refuses any file that holds a table, by its ending or its content. Subfolders no longer keep an export from loading, if it counts the
 rows of every table.
 
 **Its cost.** An export refuses a folder that has a file such as `report.csv`. It reads the start of each file there.

@@ -19,6 +19,7 @@
 | An export joins tables in other formats. | [Fixed](../bugs/export-joins-other-tables.md). |
 | A repeated `init --from` takes unreadable tables for the same ones. | [Fixed](../bugs/repeated-init-passes-unreadable-tables.md). |
 | `snapshot export` sends `wait_ms`, which nodes of 0.2.0 refuse. | Left as it is. Minor releases do not work together, the refusal harms nothing, and a fallback would serve only old nodes. The upgrade steps say to export with the old binary. |
+| The fixes of starting over cut the wait, override the file, or refuse too much. | [Fixed](../bugs/faults-in-the-fixes-of-starting-over.md), but for what that entry lists. |
 | Two backups of one ledger can each appoint an heir. | [Fixed](../bugs/two-backups-two-heirs.md) if the second backup knows of the first, and that can be read. [Impossible](../what-cannot-be-told-apart.md#a-takeover-from-another-backup) if it cannot, which has an expected failure. |
 | A failed `local up --from-backup` deletes the heir's token. | [Fixed](../bugs/failed-local-up-removes-the-heir.md). |
 | The archive stays if a node restarts after the report is removed. | Fixed earlier: every archiver begins by looking for pieces. |

@@ -15,9 +15,9 @@ pub(crate) const USUAL_PARTITIONS: u32 = 8;
 pub struct ChangeFeedConfig {
     /// The tables whose changes are published, each to the topic `TABLE.changes`.
     pub tables: Vec<String>,
-    /// Wraps each key and value in its schema, as Kafka Connect's JSON converter expects.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub schemas: bool,
+    /// Wraps each key and value in its schema, as Kafka Connect's JSON converter expects. By default it is off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schemas: Option<bool>,
     /// How many partitions a table's topic gets when it is first turned on, by default 8.
     pub partitions: Option<u32>,
 }
@@ -54,6 +54,6 @@ impl ChangeFeedConfig {
     pub(crate) fn add_to(&self, layout: Layout, application: &Application) -> Layout {
         let tables = self.tables.iter().filter_map(|name| application.table_named(name));
         let partitions = self.partitions.unwrap_or(USUAL_PARTITIONS);
-        layout.with_change_feed((application, tables), partitions, self.schemas)
+        layout.with_change_feed((application, tables), partitions, self.schemas == Some(true))
     }
 }

@@ -53,6 +53,7 @@ impl Config {
         let before = Config { streams, change_feed, ..self.clone() }.layout(version);
         let mut config = self.inheriting(&before, version);
         config.change_feed.partitions = partitions;
+        config.prefer(self);
         let after = config.layout(version);
         // A file that has it all stays as it is written.
         if after == self.layout(version) {
@@ -66,6 +67,20 @@ impl Config {
             }
         }
         config
+    }
+
+    /// Takes back whatever was inherited though the `file` spells out less.
+    fn prefer(&mut self, file: &Config) {
+        // An empty list is also that of a file without the section.
+        if !file.change_feed.tables.is_empty() {
+            self.change_feed.tables.clone_from(&file.change_feed.tables);
+        }
+        self.change_feed.schemas = file.change_feed.schemas.or(self.change_feed.schemas);
+        for (name, own) in &mut self.streams {
+            let Some(written) = file.streams.get(name) else { continue };
+            own.copy_headers = written.copy_headers.clone().or(own.copy_headers.take());
+            own.registry = written.registry.or(own.registry);
+        }
     }
 }
 
@@ -88,7 +103,9 @@ fn inherit(
         if !change_feed.tables.iter().any(|name| name == table.name()) {
             change_feed.tables.push(table.name().into());
         }
-        change_feed.schemas |= feed.has_schemas;
+        if feed.has_schemas {
+            change_feed.schemas = Some(true);
+        }
     }
 }
 
@@ -107,9 +124,11 @@ impl StreamConfig {
         if *posted != usual.posted.filter(|_| results.is_some()) {
             self.posted.get_or_insert_with(|| choice(posted));
         }
-        if self.copy_headers.is_empty() {
-            self.copy_headers.clone_from(copy_headers);
+        if self.copied_headers().is_empty() && !copy_headers.is_empty() {
+            self.copy_headers = Some(copy_headers.clone());
         }
-        self.registry |= uses_registry;
+        if *uses_registry {
+            self.registry = Some(true);
+        }
     }
 }

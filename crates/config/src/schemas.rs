@@ -50,7 +50,8 @@ impl Config {
             })?;
         }
         let Some(registry) = &self.schema_registry else {
-            let is_used = !self.schemas.is_empty() || self.streams.values().any(|it| it.registry);
+            let is_used =
+                !self.schemas.is_empty() || self.streams.values().any(|it| it.uses_registry());
             return require(!is_used, "registry", 0, || {
                 "add [schema_registry], with its `url`".into()
             });

@@ -25,12 +25,23 @@ pub struct StreamConfig {
     pub posted: Option<TopicChoice>,
     /// A topic for the events that cannot be run, such as malformed ones. By default there is none.
     pub dead_letters: Option<TopicChoice>,
-    /// The headers that a result takes over from its event, such as `traceparent`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub copy_headers: Vec<String>,
-    /// Decodes the events in its topic that are in the wire format of `[schema_registry]`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub registry: bool,
+    /// The headers that a result takes over from its event, such as `traceparent`. By default there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_headers: Option<Vec<String>>,
+    /// Decodes the events in its topic that are in the wire format of `[schema_registry]`. By default it is off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registry: Option<bool>,
+}
+
+impl StreamConfig {
+    /// Whether `registry` is on.
+    pub fn uses_registry(&self) -> bool {
+        self.registry == Some(true)
+    }
+
+    pub(crate) fn copied_headers(&self) -> &[String] {
+        self.copy_headers.as_deref().unwrap_or_default()
+    }
 }
 
 /// Whether there is a topic, or what it is called.
@@ -67,7 +78,8 @@ impl Config {
             }
             let results = choose(&own.results, format!("{source}.results"), true);
             let posted = choose(&own.posted, format!("{source}.posted"), results.is_some());
-            let (copy_headers, uses_registry) = (own.copy_headers.clone(), own.registry);
+            let (copy_headers, uses_registry) =
+                (own.copied_headers().to_vec(), own.uses_registry());
             let route =
                 StreamRoute { stream, source, results, posted, copy_headers, uses_registry };
             if route != StreamRoute::from_source(stream, &schema.name) {
@@ -106,7 +118,8 @@ impl Config {
                 })?;
             }
         }
-        let copied = self.streams.values().map(|it| &it.copy_headers).filter(|it| !it.is_empty());
+        let copied =
+            self.streams.values().map(StreamConfig::copied_headers).filter(|it| !it.is_empty());
         copied.enumerate().try_for_each(|(index, names)| {
             let is_free = names.iter().all(|name| !name.starts_with("ledgerline-"));
             require(is_free, "copy_headers", index, || {

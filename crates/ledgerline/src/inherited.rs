@@ -28,6 +28,15 @@ pub(crate) async fn note(
     is_unlisted.then(|| advice(config, version, layout)).transpose()
 }
 
+/// The file of a repeated `init`, with all that the first one had added to it.
+pub(crate) async fn complete(
+    (config, store): (&Config, &CheckpointStore),
+    (version, running): (&Application, &Layout),
+) -> Result<Config> {
+    let is_unlisted = store.files().find(IS_UNLISTED).await? == Some(true);
+    Ok(if is_unlisted { config.inheriting(running, version) } else { config.clone() })
+}
+
 /// Refuses a file that has `withdrawn` anything from the `running` layout, unless a file has listed it all.
 pub(crate) async fn check(
     (config, store): (&Config, &CheckpointStore),

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
-use ledgerline_config::{Config, LedgerSettings, TopicSections};
+use ledgerline_config::{Config, LedgerSettings, SettingsRecord, TopicSections};
 use ledgerline_protocol::topics::EarlierProducers;
 use ledgerline_protocol::{Checkpoint, KeyWindow};
 use ledgerline_registry::schema_sections;
@@ -66,9 +66,9 @@ impl Origin {
         let is_final = checkpoint_store.is_final(manifest.epoch()).await?;
         let is_replaced = is_final || is_given_up;
         let record = checkpoint_store.settings().await?;
-        // Lanes keep keys for longer than clients may retry. A provisional window may be too short.
-        let settled = record.as_ref().filter(|record| !record.is_provisional);
-        let window = settled.map_or(Duration::MAX, |record| record.current.idempotency_window());
+        // Lanes keep keys for longer than clients may retry.
+        let window = record.as_ref().and_then(SettingsRecord::longest_idempotency_window);
+        let window = window.unwrap_or(Duration::MAX);
         let left = lanes.iter().map(|lane| lane.keys.time_left(lane.time).min(window)).max();
         let unread_by =
             if is_final { checkpoint_store.stranded_group(manifest).await? } else { None };
@@ -92,6 +92,22 @@ impl Origin {
         })
     }
 
+    /// The same, but it leaves a new ledger none of its streams, feeds and schemas if `is_accepted`.
+    pub fn giving_up_topics(self, is_accepted: bool) -> Origin {
+        Origin { sections: self.sections.filter(|_| !is_accepted), ..self }
+    }
+
+    /// What to add to the error of a new ledger that cannot have the topics of its file.
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        match self.sections {
+            Some(_) => error.context(
+                "the new ledger cannot have its topics, which include the old ledger's streams, feeds \
+                 and schemas. To have only those of its own file, pass --accept-changed-topics",
+            ),
+            None => error,
+        }
+    }
+
     /// A new ledger's `file`, with all that it leaves out and inherits from this one.
     pub fn complete(&self, file: &Config, version: &Application) -> Result<Config> {
         let settings = file.settings_after(self.settings.as_ref());
@@ -100,7 +116,8 @@ impl Origin {
         let whole = file.inheriting_sections(sections, version);
         ensure!(
             whole.schema_registry.is_some()
-                || whole.schemas.is_empty() && whole.streams.values().all(|own| !own.registry),
+                || whole.schemas.is_empty()
+                    && whole.streams.values().all(|own| !own.uses_registry()),
             "the old ledger uses a schema registry, whose address it has not recorded. Add \
              [schema_registry] to the new ledger's configuration file"
         );

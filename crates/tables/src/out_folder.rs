@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_api::Application;
 use ledgerline_protocol::Epoch;
 
-use super::read::folder::table_like_names;
+use super::read::folder::names_of_tables;
 use super::snapshot::{NOTICE_FILE, SNAPSHOT_FILE, checksum_of, read};
 use super::{Draft, Snapshot};
 
@@ -38,7 +38,7 @@ pub(super) fn earlier_export(
         own.extend(checksums.keys().map(|table| format.file_name(table)));
         own.extend([SNAPSHOT_FILE, NOTICE_FILE].map(String::from));
     }
-    let of_tables = table_like_names(application, out)?.into_iter();
+    let of_tables = names_of_tables(application, out)?.into_iter();
     for name in of_tables.chain([SNAPSHOT_FILE, NOTICE_FILE].map(String::from)) {
         ensure!(
             own.contains(&name) || !out.join(&name).exists(),

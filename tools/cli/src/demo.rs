@@ -55,6 +55,7 @@ impl Demo {
         let options = Options {
             accept_missing_results: false,
             accept_repeated_requests: false,
+            accept_changed_topics: false,
             change_feed: Vec::new(),
             application_unchanged: false,
             dir: folder.path().join("ledger"),

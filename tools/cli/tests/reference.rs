@@ -190,13 +190,13 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
     let options = serde_options(&field.attrs);
     let default = match options.strip_prefix("default = \"").and_then(|it| it.split_once('"')) {
         Some((function, _)) => format!("`{}`", number_returned_by(&items[function])),
-        None if wrapper == "Option" => "unset".into(),
+        None if wrapper.starts_with("Option") => "unset".into(),
         None if options.starts_with("default") && !wrapper.is_empty() => "empty".into(),
         None if options.starts_with("default") => zero.into(),
         None => "an error".into(),
     };
     let kind = match wrapper.as_str() {
-        "Vec" => format!("list of {kind}"),
+        "Vec" | "Option<Vec>" => format!("list of {kind}"),
         "BTreeMap" => format!("table of {kind}"),
         _ => kind.into(),
     };
@@ -211,7 +211,10 @@ fn unwrap_type(whole: &Type) -> (String, String) {
     if let PathArguments::AngleBracketed(inner) = &last.arguments
         && let Some(GenericArgument::Type(inner)) = inner.args.last()
     {
-        return (last.ident.to_string(), unwrap_type(inner).1);
+        return match unwrap_type(inner) {
+            (list, name) if last.ident == "Option" && list == "Vec" => ("Option<Vec>".into(), name),
+            (_, name) => (last.ident.to_string(), name),
+        };
     }
     (String::new(), last.ident.to_string())
 }

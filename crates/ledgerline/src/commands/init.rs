@@ -14,7 +14,7 @@ use ledgerline_config::check_topics;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
-use ledgerline_protocol::{Checkpoint, Partition, Position};
+use ledgerline_protocol::{Checkpoint, Layout, Partition, Position};
 use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::backup::check_restored;
 use ledgerline_tables as tables;
@@ -43,7 +43,7 @@ pub struct Init {
     #[command(flatten)]
     backup: FromBackup,
     /// Goes on from a ledger that was not ended by `snapshot export --final`, though its export may
-    /// lack events that were acknowledged. With --from-store, it copies the checkpoint as it is.
+    /// lack events that were acknowledged. With --from-store, it copies a cluster's checkpoint as it is.
     #[arg(long)]
     accept_missing_events: bool,
     /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
@@ -52,6 +52,9 @@ pub struct Init {
     /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice.
     #[arg(long)]
     accept_repeated_requests: bool,
+    /// Inherits no streams, feeds or schemas from the ledger that the tables are from.
+    #[arg(long)]
+    accept_changed_topics: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
     start: Option<Start>,
@@ -80,11 +83,7 @@ impl Init {
         let layout = config.layout(&application);
         check_topics((&application, &layout), None)?;
         let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
-        if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
-            let names = TopicNames::new(brokers, &application, &layout);
-            let changed = kafka::patiently(|| kafka::fix(brokers, &names)).await?;
-            changed.iter().for_each(|it| println!("Set {it}"));
-        }
+        self.fix_topics(&config, &application, &layout).await?;
         if checkpoint_store.identity().await?.is_none() {
             let target = (&config, &checkpoint_store);
             let made = match &backup {
@@ -111,6 +110,20 @@ impl Init {
         self.check_existing(&application, &config, &checkpoint_store).await
     }
 
+    async fn fix_topics(
+        &self,
+        config: &Config,
+        version: &Application,
+        layout: &Layout,
+    ) -> anyhow::Result<()> {
+        if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
+            let names = TopicNames::new(brokers, version, layout);
+            let changed = kafka::patiently(|| kafka::fix(brokers, &names)).await?;
+            changed.iter().for_each(|it| println!("Set {it}"));
+        }
+        Ok(())
+    }
+
     async fn check_existing(
         &self,
         application: &Arc<Application>,
@@ -125,8 +138,14 @@ impl Init {
         self.check_tables_were_loaded(application, config, checkpoint_store).await?;
         if let Some(brokers) = &config.kafka {
             let version = identity.version_in(application)?;
-            let wanted = config.layout(version).after(&identity.layout);
+            let whole =
+                inherited::complete((config, checkpoint_store), (version, &identity.layout))
+                    .await?;
+            let wanted = whole.layout(version).after(&identity.layout);
             check_topics((version, &wanted), Some((version, &identity.layout)))?;
+            if whole.layout(version) != config.layout(version) {
+                self.fix_topics(config, version, &identity.layout).await?;
+            }
             let lost = kafka::patiently(|| kafka::check(brokers, version, &identity)).await?;
             lost.iter().for_each(|message| println!("Warning: {message}"));
         }
@@ -150,14 +169,24 @@ impl Init {
         let origin = match &self.from_store {
             Some(named) => {
                 let old = open_store(named, &config.checkpoints)?.for_a_long_command();
+                let can_update = Path::new(named).is_file() && self.backup.epoch.is_none();
+                let update = async || {
+                    let config = Config::load(Path::new(named))?;
+                    snapshot::open_up_to_date(application, &config, false).await
+                };
                 if !self.accept_missing_events && snapshot::has_run(&old).await? {
                     ensure!(
-                        Path::new(named).is_file() && self.backup.epoch.is_none(),
+                        can_update,
                         "name the old ledger's configuration file and no --epoch, and the copy \
                          will hold every event. {MAY_LACK_EVENTS}"
                     );
-                    snapshot::open_up_to_date(application, &Config::load(Path::new(named))?, false)
-                        .await?;
+                    update().await?;
+                } else if can_update
+                    // Every copy of an embedded ledger needs the flag, though its order log is at hand.
+                    && !old.identity_in(0).await?.is_cluster()
+                    && let Err(error) = update().await
+                {
+                    tracing::warn!("copying the old ledger's last checkpoint as it is: {error:#}");
                 }
                 Origin::Store(old, self.backup.epoch)
             }
@@ -165,10 +194,13 @@ impl Init {
         };
         let exported = origin.past(application).await?;
         let (newest, application) = (application, exported.ledger.version_in(application));
-        let whole = exported.ledger.complete(config, application)?;
-        let layout = derive_layout(&whole, (newest, application), Derivation::New).await?;
-        let advice = match exported.ledger.sections {
+        let old = exported.ledger.clone().giving_up_topics(self.accept_changed_topics);
+        let whole = old.complete(config, application).map_err(|error| old.explain(error))?;
+        let layout = derive_layout(&whole, (newest, application), Derivation::New).await;
+        let layout = layout.map_err(|error| old.explain(error))?;
+        let advice = match old.sections {
             Some(_) => {
+                self.fix_topics(config, application, &layout).await?;
                 inherited::note((config, checkpoint_store), (newest, application), &layout).await?
             }
             None => None,

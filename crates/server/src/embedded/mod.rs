@@ -53,6 +53,9 @@ pub struct Options {
     /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice.
     #[arg(long)]
     pub accept_repeated_requests: bool,
+    /// Inherits no streams, feeds or schemas from the ledger that the tables are from.
+    #[arg(long)]
+    pub accept_changed_topics: bool,
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
@@ -255,8 +258,10 @@ async fn create(
     let mut identity = Identity::draw(&version, config, None);
     if backup.is_none() {
         let versions = (&*application, &*version);
-        let whole = origin.unwrap_or_default().complete(config, &version)?;
-        identity.layout = derive_layout(&whole, versions, Derivation::New).await?;
+        let origin = origin.unwrap_or_default().giving_up_topics(options.accept_changed_topics);
+        let whole = origin.complete(config, &version).map_err(|error| origin.explain(error))?;
+        let layout = derive_layout(&whole, versions, Derivation::New).await;
+        identity.layout = layout.map_err(|error| origin.explain(error))?;
     }
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
@@ -318,6 +323,7 @@ async fn import(
         anyhow::Ok((tables, genesis, origin))
     };
     let (tables, genesis, origin) = spawn_blocking(import).await??;
+    let origin = origin.giving_up_topics(options.accept_changed_topics);
     // A later `layout apply` would take away whatever the file leaves out.
     folder.update_config(&origin.complete(&folder.written_config()?, &application)?)?;
     let settings = config.settings_after(origin.settings.as_ref());

@@ -68,7 +68,7 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
             _ => Vec::new(),
         };
         let Some(table) = table.filter(|_| !parts.is_empty()) else {
-            if looks_like_a_table(&name, &path, all) {
+            if is_named_like_a_table(&name, &path, all) || holds_a_table(&path, all) {
                 return Err(stray(&path, all));
             }
             let nested = || table_under(&path, all, MAX_DEPTH).map(|it| stray(&it, all));
@@ -86,21 +86,25 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
     Ok(listing)
 }
 
-/// The names directly in a folder that [`list`] would either load or refuse.
-pub(crate) fn table_like_names(application: &Application, folder: &Path) -> Result<Vec<String>> {
+/// The names directly in a folder that hold tables. One that is only named after a table, such as that
+/// of a checksum, is not among them.
+pub(crate) fn names_of_tables(application: &Application, folder: &Path) -> Result<Vec<String>> {
     let all = &Vec::from_iter(application.primary_tables())[..];
+    let is_table = |name: &str, path: &Path| {
+        let last_extension = name.rfind('.').map_or("", |dot| &name[dot..]);
+        split_ending(name).1.is_some()
+            || has_extension_in(last_extension, OF_TABLES)
+            || path.is_dir() && columns::position(all.iter().map(|it| it.name()), name).is_some()
+            || holds_a_table(path, all)
+    };
     let mut found = entries(folder)?;
-    found.retain(|(name, path)| !is_exempt(name) && looks_like_a_table(name, path, all));
+    found.retain(|(name, path)| !is_exempt(name) && is_table(name, path));
     Ok(found.into_iter().map(|(name, _)| name).collect())
 }
 
 /// A table may be named `export` or `snapshot`.
 fn is_exempt(name: &str) -> bool {
     name.starts_with('.') || [NOTICE_FILE, SNAPSHOT_FILE].contains(&name)
-}
-
-fn looks_like_a_table(name: &str, path: &Path, tables: &[&TableSchema]) -> bool {
-    is_named_like_a_table(name, path, tables) || holds_a_table(path, tables)
 }
 
 /// A folder's names and paths, in order.

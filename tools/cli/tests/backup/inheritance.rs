@@ -38,7 +38,7 @@ fn a_restore_into_an_empty_folder_keeps_the_topics_headers_dead_letters_and_feed
     ["wallets.changes", "incoming.dead-letters"]
         .iter()
         .for_each(|name| assert_holds(&outputs, name));
-    assert_eq!(site.config("new").streams["transfers"].copy_headers, ["trace"]);
+    assert_eq!(site.config("new").streams["transfers"].copy_headers, Some(vec!["trace".into()]));
     let applied = site.succeeds("layout apply --config new/ledgerline.toml");
     assert_holds(&applied, "has this layout already");
 }

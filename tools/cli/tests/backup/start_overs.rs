@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crate::inheritance::{site_with_a_lost_ledger, write_file};
 use crate::regions::Region;
-use crate::site::{SMALL, Site, assert_holds, eventually};
+use crate::site::{SMALL, Site, assert_holds, eventually, json};
 use crate::traffic::Traffic;
 
 const EXPORT: &str = "snapshot export --config old/ledgerline.toml --out export";
@@ -80,7 +80,7 @@ fn starting_over_in_an_empty_folder_keeps_the_streams_and_the_change_feeds() {
     let site = site_with_an_ended_ledger();
     let _new = site.serve("new", "--from export");
     assert_has_the_old_topics(&site.url("new"));
-    assert_eq!(site.config("new").streams["transfers"].copy_headers, ["trace"]);
+    assert_eq!(site.config("new").streams["transfers"].copy_headers, Some(vec!["trace".into()]));
     let applied = site.succeeds("layout apply --config new/ledgerline.toml");
     assert_holds(&applied, "has this layout already");
 }
@@ -104,6 +104,68 @@ fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_fi
 }
 
 #[test]
+fn starting_over_inherits_nothing_that_the_new_file_spells_out() {
+    let site = Site::new();
+    let file = |headers, tables, schemas| {
+        format!(
+            "[streams.transfers]\ncopy_headers = [{headers}]\n\
+             [change_feed]\ntables = [{tables}]\nschemas = {schemas}"
+        )
+    };
+    write_file(&site, "old", &file("'secret'", "'wallets', 'merchants'", true));
+    site.serve("old", "--from tables").stop();
+    site.succeeds(&format!("{EXPORT} --final"));
+    write_file(&site, "new", &file("", "'wallets'", false));
+    let _new = site.serve("new", "--from export");
+    assert_eq!(site.config("new").change_feed.tables, ["wallets"]);
+    assert_eq!(site.config("new").change_feed.schemas, Some(false));
+    assert!(!site.read("new/ledgerline.toml").contains("secret"));
+    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
+    assert_holds(&applied, "has this layout already");
+}
+
+#[test]
+fn a_flag_lets_a_ledger_start_over_without_the_old_topics() {
+    let site = site_with_an_ended_ledger();
+    let flags = "--from export --accept-changed-topics";
+    site.serve("new", flags).stop();
+    assert!(site.config("new").streams.is_empty());
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    let said = site.succeeds(&format!("init --config cluster.toml {flags}"));
+    assert!(!said.contains("inherited"), "{said}");
+}
+
+#[test]
+fn a_copy_of_an_embedded_ledgers_store_has_the_events_since_its_last_checkpoint() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\ncheckpoint_interval_ms = 600000");
+    let _old = site.serve("old", "--from tables");
+    let last = traffic.send(&site.url("old"), 5);
+    let _new = Region::new(&site, "new", site.next_ports());
+    let said = site.succeeds(
+        "init --config new.toml --from-store old/ledgerline.toml --accept-missing-events \
+         --accept-repeated-requests",
+    );
+    let copied = said.lines().find(|line| line.starts_with("Copied the tables")).unwrap();
+    assert!(copied.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= last, "{said}");
+}
+
+#[test]
+fn a_window_that_was_lowered_since_a_request_does_not_shorten_the_wait_for_its_retry() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 3600");
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 1);
+    let file = site.read("old/ledgerline.toml").replace("window_s = 3600", "window_s = 1");
+    fs::write(site.path("old/ledgerline.toml"), file).unwrap();
+    site.succeeds("settings apply --config old/ledgerline.toml --accept-data-loss");
+    old.stop();
+    site.succeeds(&format!("{EXPORT} --final"));
+    let origin = &json(&site.read("export/snapshot.json"))["origin"];
+    assert!(origin["key_window_left_ms"].as_u64().unwrap() > 1_000_000, "{origin}");
+}
+
+#[test]
 fn an_export_refuses_a_folder_in_which_it_would_not_load() {
     let site = Site::new();
     site.serve("old", "--from tables").stop();
@@ -121,6 +183,10 @@ fn an_export_refuses_a_folder_in_which_it_would_not_load() {
     fs::write(site.path("export/README.md"), "Nightly").unwrap();
     (0..2).for_each(|_| _ = site.succeeds(EXPORT));
     site.serve("new", "--from export").stop();
+    for name in ["wallets.csv.sha256", "wallets.csv.done", "load_wallets.sql"] {
+        fs::write(site.path("export").join(name), "0").unwrap();
+    }
+    site.succeeds(EXPORT);
 }
 
 #[test]

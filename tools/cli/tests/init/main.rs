@@ -104,6 +104,21 @@ async fn a_ledger_that_starts_over_trims_the_sources_that_the_old_one_trimmed_an
 }
 
 #[test]
+fn an_init_that_has_inherited_the_name_of_a_topic_can_be_repeated() {
+    let kafka = TestCluster::steady_broker();
+    let (old, new) = (&kafka.dir().join("old"), &kafka.dir().join("new"));
+    let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
+    [old, new].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    write_config(old, &format!("{section}\n[streams.transfers]\ntopic = 'incoming'"));
+    write_config(new, &format!("{section}\ntopic_prefix = 'new.'"));
+    run(old, "init").unwrap();
+    run(old, "snapshot export --accept-missing-events --out out").unwrap();
+    let init = "init --from ../old/out --accept-missing-events";
+    assert_says(run(new, init).unwrap(), "events: new.incoming");
+    assert_says(run(new, init).unwrap(), "holds this ledger already");
+}
+
+#[test]
 fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_shape() {
     let kafka = TestCluster::steady_broker();
     let (old, new) = (&kafka.dir().join("old"), &kafka.dir().join("new"));

@@ -49,6 +49,9 @@ pub struct Up {
     /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice
     #[arg(long)]
     accept_repeated_requests: bool,
+    /// Inherits no streams, feeds or schemas from the ledger that the tables are from
+    #[arg(long)]
+    accept_changed_topics: bool,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     change_feed: Vec<String>,
@@ -228,6 +231,7 @@ impl Up {
         self.backup.pass_to(&mut init);
         init.args(self.accept_missing_results.then_some("--accept-missing-results"));
         init.args(self.accept_repeated_requests.then_some("--accept-repeated-requests"));
+        init.args(self.accept_changed_topics.then_some("--accept-changed-topics"));
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

@@ -1,6 +1,7 @@
 //! `local up` and `local down`.
 //!
-//! A first start either succeeds or leaves nothing behind. Every later one only repairs.
+//! A first start either succeeds or leaves nothing behind, unless it has taken over from a backup.
+//! Every later one only repairs.
 //! Ctrl-C or SIGTERM ends the processes that this start began, and no others.
 
 use std::fs;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
@@ -47,6 +49,9 @@ pub struct Up {
     /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice
     #[arg(long)]
     accept_repeated_requests: bool,
+    /// Inherits no streams, feeds or schemas from the ledger that the tables are from
+    #[arg(long)]
+    accept_changed_topics: bool,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     change_feed: Vec<String>,
@@ -176,6 +181,14 @@ impl Up {
         let mut cluster = Cluster::new(dir, shape);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {
+            if cluster.shape.created && self.may_take_over(&cluster) {
+                cluster.stop(STOP_PATIENCE);
+                let _ = cluster.write_listing();
+                return Err(error.context(
+                    "the cluster did not start. It is kept, as it has taken over from the backup; \
+                     repeat this command once the cause is mended",
+                ));
+            }
             // If removing is cut short, the next start must not take the remains for a cluster.
             if std::mem::take(&mut cluster.shape.created) {
                 let _ = cluster.write_shape();
@@ -184,6 +197,17 @@ impl Up {
             return Err(error.context("the cluster did not start, and has been removed"));
         }
         Ok(cluster)
+    }
+
+    /// The backup allows no other heir, and this one may have answered. So in doubt, it says yes.
+    fn may_take_over(&self, cluster: &Cluster) -> bool {
+        let own = Config::load(&cluster.config_file()).ok().map(|config| config.checkpoints);
+        match self.backup.resolve(own.as_ref()) {
+            Ok(Some((location, Moment::Latest))) => {
+                block_on(Backup::open(&location)).map_or(true, |backup| backup.fence().is_some())
+            }
+            resolved => resolved.is_err(),
+        }
     }
 
     fn start_first_time(&self, cluster: &mut Cluster, tuning: Tuning) -> Result<()> {
@@ -207,6 +231,7 @@ impl Up {
         self.backup.pass_to(&mut init);
         init.args(self.accept_missing_results.then_some("--accept-missing-results"));
         init.args(self.accept_repeated_requests.then_some("--accept-repeated-requests"));
+        init.args(self.accept_changed_topics.then_some("--accept-changed-topics"));
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

@@ -358,6 +358,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A reload emptied a user's inheriting table, and overwrote a user's column](sink-overwrites-heirs-and-namesakes.md)
 - [A foreign key between two copied tables ended the sink](sink-writes-parents-too-early.md)
 - [A foreign key's action deleted rows that the ledger kept, and `RESTRICT` ended the sink](sink-lets-keys-act-on-the-ledgers-rows.md)
+- [The sink dropped keys that had not acted, and lost their actions](sink-blames-innocent-keys.md)
+- [The sink's order of deletes misled a trigger, and ended it](sink-reorders-deletes.md)
+- [A `NOT VALID` key got an orphan from the sink](sink-skips-an-unvalidated-key.md)
+- [Under repeatable read, a user's new row missed the sink's cascade](sink-takes-the-default-isolation.md)
+- [An inherited key deleted rows of the sink's copy](sink-overlooks-some-keys.md)
 - [A table that returned to the feed overwrote a user's column](sink-forgets-a-departed-table.md)
 - [A backlog on a slow link froze the sink](slow-link-freezes-the-sink.md)
 - [The sink followed the feed into another history](sink-follows-another-history.md)

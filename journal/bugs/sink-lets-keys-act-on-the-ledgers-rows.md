@@ -19,6 +19,8 @@ only plain keys of its own tables.
   a dropped key's actions only on the user's data. Adding the key again checks it, so the sink ends before its commit if the
   ledger's rows break it.
 
+Later fixes changed [the order](sink-reorders-deletes.md) and [the counts](sink-blames-innocent-keys.md).
+
 **Cost.** One more query of the catalog for each commit. A commit of one row took about 2.8 ms before and 3.6 ms after, on a
 busy machine with a local server that did not sync. Keys with actions add two more queries. Each commit takes a writer's lock on
 all copied tables, so it waits for a plain `CREATE INDEX` on any of them.

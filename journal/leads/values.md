@@ -18,6 +18,12 @@
 | The sink ends when rows trade a value under foreign keys | [Fixed](../bugs/sink-ends-at-a-foreign-key.md). |
 | The sink ends at a foreign key between its tables | [Fixed](../bugs/sink-writes-parents-too-early.md). |
 | A key's action deletes or changes rows that the ledger keeps, or `RESTRICT` ends the sink | [Fixed](../bugs/sink-lets-keys-act-on-the-ledgers-rows.md). |
+| The sink dropped keys that had not acted, and lost their actions | [Fixed](../bugs/sink-blames-innocent-keys.md). |
+| The sink's order of deletes misled a trigger, and ended it | [Fixed](../bugs/sink-reorders-deletes.md). |
+| A `NOT VALID` key got an orphan from the sink | [Fixed](../bugs/sink-skips-an-unvalidated-key.md). |
+| Under repeatable read, a user's new row missed the sink's cascade | [Fixed](../bugs/sink-takes-the-default-isolation.md). |
+| An inherited key deleted rows of the sink's copy | [Fixed](../bugs/sink-overlooks-some-keys.md). |
+| A user's own delete cascades into the copy, or a key of mixed columns ends the sink | [Open](../bugs/sink-overlooks-some-keys.md). |
 | A table that returns to the feed overwrites a user's column | [Fixed](../bugs/sink-forgets-a-departed-table.md). |
 | A reload empties an inheriting table, or overwrites a user's column | [Fixed](../bugs/sink-overwrites-heirs-and-namesakes.md). |
 | A freshly loaded sink gets 410 | Fixed earlier, by reading: it searches from the oldest record, or loads again. Not run with foreign records. |

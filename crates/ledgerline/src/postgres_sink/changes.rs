@@ -12,7 +12,7 @@ use super::failures::may_pass;
 use super::feed::LastChange;
 use super::foreign_keys::SuspendedKeys;
 use super::indexes::DroppedIndex;
-use super::references::References;
+use super::references::{OwnWrites, References};
 use super::statements::{Statements, array_of};
 
 /// Whether the table `$1` has just `$2` columns, and no trigger. A foreign key to it counts as one.
@@ -95,11 +95,13 @@ pub(super) async fn apply(
 ) -> Result<()> {
     let all = Vec::from_iter(tables.iter().map(|table| &table.0));
     let (mut keys, mut indexes) = (SuspendedKeys::new(&all), Vec::new());
-    let mut has_collided = vec![false; tables.len()];
+    let (mut has_collided, mut keeps_parents) = (vec![false; tables.len()], false);
     loop {
         let references = References::of(transaction, &all).await?;
-        // A parent goes once its children have left it, unless another row may need its unique value.
-        let deletes_last = |table: usize| references.is_parent(table) && !has_collided[table];
+        // Deletes go first, as a trigger may count on that. If a key objects, a parent goes once its children
+        // have left it, unless another row may need its unique value.
+        let deletes_last =
+            |table: usize| keeps_parents && references.is_parent(table) && !has_collided[table];
         let mut attempt = transaction.transaction().await?;
         let outcome = write_all(&mut attempt, tables, (&references, &keys), deletes_last).await;
         let Some(obstacle) = outcome.unwrap_or_else(|error| Some(Obstacle::Failure(error))) else {
@@ -108,6 +110,11 @@ pub(super) async fn apply(
         };
         attempt.rollback().await?;
         let error = match obstacle {
+            Obstacle::Failure(error) if may_pass(&error, true) => return Err(error),
+            Obstacle::Actions(_) | Obstacle::Failure(_) if !keeps_parents => {
+                keeps_parents = true;
+                continue;
+            }
             Obstacle::Collision(table, _) if deletes_last(table) => {
                 has_collided[table] = true;
                 continue;
@@ -136,7 +143,7 @@ pub(super) async fn apply(
         };
         // An action may have caused it, as by setting a column to null that must not be.
         let acting = references.acting();
-        if acting.is_empty() || may_pass(&error, true) {
+        if acting.is_empty() {
             return Err(error);
         }
         keys.drop(transaction, &acting).await?;
@@ -155,23 +162,23 @@ async fn write_all(
     deletes_last: impl Fn(usize) -> bool,
 ) -> Result<Option<Obstacle>> {
     attempt.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
-    let (order, mut counts) = (references.parents_first(), vec![0; tables.len()]);
-    let (last, first): (Vec<usize>, _) =
-        order.iter().rev().partition(|table| deletes_last(**table));
+    let [order, deleting] = references.parents_first_and_last();
+    let mut counts = vec![OwnWrites::default(); tables.len()];
+    let (last, first): (Vec<usize>, _) = deleting.iter().partition(|table| deletes_last(**table));
     for table in first {
         let (statements, rows) = &tables[table];
-        counts[table] += rows.delete(attempt, statements).await?;
+        counts[table].deleted += rows.delete(attempt, statements).await?;
     }
     for table in order {
         let (statements, rows) = &tables[table];
         match rows.write(attempt, statements).await? {
-            Ok(count) => counts[table] += count,
+            Ok(count) => counts[table].written += count,
             Err(collision) => return Ok(Some(Obstacle::Collision(table, collision))),
         }
     }
     for table in last {
         let (statements, rows) = &tables[table];
-        counts[table] += rows.delete(attempt, statements).await?;
+        counts[table].deleted += rows.delete(attempt, statements).await?;
     }
     keys.act(attempt).await?;
     let suspects = references.suspects(attempt, &counts).await?;

@@ -3,7 +3,7 @@
 //! A key has to hold only once all tables have their rows. It must never delete one of the ledger's rows, or
 //! change one of the ledger's columns. So a key that is in the way is deferred, or else dropped and added
 //! again. What a dropped key would have done to the user's own data is made up for, from a copy of the columns
-//! that it refers to.
+//! that it refers to. Where that cannot be done, the commit fails.
 
 use std::collections::HashSet;
 
@@ -16,7 +16,9 @@ use super::statements::{Statements, names_of, quoted};
 
 /// The foreign keys with the ids `$1`, and their duplicates. `child_place` and `parent_place` are the places of
 /// a key's tables among the tables `$2`, from 1.
-const KEYS: &str = "SELECT conname::text AS name, confupdtype::text, confdeltype::text,
+const KEYS: &str = "SELECT conname::text AS name, confupdtype::text, confdeltype::text, convalidated,
+    concat((SELECT 'ONLY ' FROM pg_catalog.pg_class WHERE oid = confrelid AND relkind = 'r'),
+        confrelid::regclass) AS parent,
     concat((SELECT 'ONLY ' FROM pg_catalog.pg_class WHERE oid = conrelid AND relkind = 'r'),
         conrelid::regclass) AS child,
     array_position($2::text[]::regclass[], conrelid::regclass) AS child_place,
@@ -64,6 +66,9 @@ struct DroppedKey<'a> {
     child: Option<&'a Statements<'a>>,
     /// If the key may act on the user's data: its parent, and a copy of that one's primary key and targets.
     parent: Option<(&'a Statements<'a>, String)>,
+    /// If adding the key again could miss harm: a copy of what must remain of the parent's rows while they are
+    /// referred to, and the query that filled it.
+    witness: Option<(String, String)>,
 }
 
 /// One thing that a key does. They are made up for in this order, so that a row which a cascade deletes
@@ -115,17 +120,16 @@ impl<'a> SuspendedKeys<'a> {
             let [child, parent] = ["child_place", "parent_place"].map(|place| {
                 key.get::<_, Option<i32>>(place).map(|place| self.tables[place as usize - 1])
             });
-            let mut dropped = DroppedKey { key, child, parent: None };
+            let mut dropped = DroppedKey { key, child, parent: None, witness: None };
             let acts = ["confdeltype", "confupdtype"].map(|on| dropped.key.get::<_, &str>(on));
-            if let Some(parent) = parent
-                && acts != ["a", "a"]
-                && dropped.names("columns").any(|column| dropped.is_users(column))
-            {
-                let (copy, targets) = (parent.scratch_name(), dropped.names("targets").map(quoted));
-                let targets = targets
-                    .zip(0..)
-                    .map(|(target, place)| format!(", {target} AS \"old.{place}\""));
-                let (wanted, name) = (parent.key() + &String::from_iter(targets), &parent.name);
+            let acts_for_user = acts != ["a", "a"]
+                && dropped.names("columns").any(|column| dropped.is_users(column));
+            let targets = dropped.names("targets").map(quoted).zip(0..);
+            let targets = targets.map(|(target, place)| format!("{target} AS \"old.{place}\""));
+            let targets = Vec::from_iter(targets).join(", ");
+            if let Some(parent) = parent.filter(|_| acts_for_user) {
+                let copy = parent.scratch_name();
+                let (wanted, name) = (format!("{}, {targets}", parent.key()), &parent.name);
                 let keep =
                     format!("CREATE UNLOGGED TABLE {copy} AS SELECT {wanted} FROM ONLY {name}");
                 transaction.batch_execute(&keep).await?;
@@ -134,6 +138,19 @@ impl<'a> SuspendedKeys<'a> {
             let dropping: &str = dropped.key.get("dropping");
             tracing::warn!("a foreign key is in the way of a commit, so queries wait: {dropping}");
             alter(transaction, dropping).await?;
+            // The rows of the user's table cannot be followed through a change, so they must stay in place.
+            let is_unfollowed = acts_for_user && parent.is_none();
+            if is_unfollowed || !dropped.key.get::<_, bool>("convalidated") {
+                let place = r#", tableoid AS "old.table", ctid AS "old.place""#;
+                let place = if is_unfollowed { place } else { "" };
+                let (copy, name): (_, &str) =
+                    (self.tables[0].scratch_name(), dropped.key.get("parent"));
+                let query = format!("SELECT {targets}{place} FROM {name}");
+                transaction
+                    .batch_execute(&format!("CREATE UNLOGGED TABLE {copy} AS {query}"))
+                    .await?;
+                dropped.witness = Some((copy, query));
+            }
             self.dropped.push(dropped);
         }
         Ok(())
@@ -164,7 +181,9 @@ impl<'a> SuspendedKeys<'a> {
 
     /// Puts the keys back, which checks them.
     pub async fn restore(self, transaction: &Transaction<'_>) -> Result<()> {
-        for DroppedKey { key, parent, .. } in self.dropped {
+        for dropped in self.dropped {
+            dropped.check_witness(transaction).await?;
+            let DroppedKey { key, parent, .. } = dropped;
             if let Some((_, copy)) = parent {
                 transaction.batch_execute(&format!("DROP TABLE {copy}")).await?;
             }
@@ -191,6 +210,25 @@ impl DroppedKey<'_> {
 
     fn is_users(&self, column: &str) -> bool {
         self.child.is_none_or(|child| !child.has_column(column))
+    }
+
+    /// Fails if a child refers to something that has gone since the key was dropped.
+    async fn check_witness(&self, transaction: &Transaction<'_>) -> Result<()> {
+        let Some((copy, query)) = &self.witness else { return Ok(()) };
+        let pairs = self.names("columns").zip(0..);
+        let pairs = pairs.map(|(column, place)| format!("{} = \"old.{place}\"", quoted(column)));
+        let (child, joined): (&str, _) =
+            (self.key.get("child"), Vec::from_iter(pairs).join(" AND "));
+        let find = format!(
+            "SELECT FROM {child} AS child, (TABLE {copy} EXCEPT {query}) AS parent WHERE {joined} LIMIT 1"
+        );
+        ensure!(
+            transaction.execute(&find, &[]).await? == 0,
+            "the foreign key {} is in the way, and refers to a row that this commit changes; \
+             drop that key, or the rows that refer to the changed ones",
+            self.key.get::<_, &str>("name")
+        );
+        Ok(transaction.batch_execute(&format!("DROP TABLE {copy}")).await?)
     }
 
     /// The statement that takes this step, if the key has it. One that restricts selects an offending row.

@@ -18,11 +18,13 @@ const KEEPALIVES: u32 = 5;
 /// How long a packet, a handshake or a statement that takes no lock may go unanswered.
 const PATIENCE: Duration = Duration::from_secs(30);
 const STANDBY_POLL: Duration = Duration::from_secs(1);
-/// The server's side of the same, as far as its version has these settings. The last ends the session
-/// of a sink that is frozen, or dead behind a proxy.
+/// The server's side of the same, as far as its version has these settings. The idle timeout ends the
+/// session of a sink that is frozen, or dead behind a proxy. After a wait for a lock, the sink must see what
+/// its holder has committed.
 const SERVER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
     ('tcp_keepalives_idle', '5'), ('tcp_keepalives_interval', '5'), ('tcp_keepalives_count', '5'),
-    ('tcp_user_timeout', '30000'), ('idle_session_timeout', '45000')) AS own (name, wanted) USING (name)";
+    ('tcp_user_timeout', '30000'), ('idle_session_timeout', '45000'),
+    ('default_transaction_isolation', 'read committed')) AS own (name, wanted) USING (name)";
 /// The same within a transaction.
 pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeout = 45000";
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -286,5 +287,158 @@ pub fn let_no_key_change_the_ledgers_rows(site: &Site) {
     story.check(tables([&[(2, None), (4, None)], &[(1, Some(4))], &[]]), false, "a move");
     story.check(tables([&both[1..], &[], &[]]), false, "a delete of both");
     assert_eq!(site.sql("SELECT id, friend FROM bank.first").unwrap(), "2|");
+    site.control_postgres("stop");
+}
+
+const TWO: &[(u32, Option<u32>)] = &[(1, None), (2, None)];
+const ONE: &[(u32, Option<u32>)] = &[(1, None)];
+
+impl Story<'_> {
+    /// `first` has the rows 1 and 2, `second` has the row 1, and the user has run these statements.
+    fn with<'a>(site: &'a Site, statements: &str) -> Story<'a> {
+        let mut story = Story::begin(site);
+        story.check(tables([TWO, ONE, &[]]), false, "no keys");
+        story.annotate(statements);
+        story
+    }
+
+    /// The present rows, but those of `first` have traded their codes.
+    fn traded(&self) -> Tables {
+        let mut next = self.tables.clone();
+        next[0].values_mut().for_each(|row| row.code = 3 - row.code);
+        next
+    }
+}
+
+pub fn cascade_through_a_users_table(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE middle (code bigint PRIMARY KEY
+            REFERENCES bank.first (code) ON UPDATE CASCADE);
+        INSERT INTO middle VALUES (1), (2);
+        ALTER TABLE bank.second ADD owner bigint DEFAULT 1
+            REFERENCES middle ON UPDATE CASCADE ON DELETE CASCADE",
+    );
+    let mut next = story.tables.clone();
+    next[0].get_mut(&1).unwrap().code = 5;
+    story.check(next.clone(), false, "a new code");
+    assert_eq!(story.sql("SELECT owner FROM bank.second"), "5");
+
+    // Now the key has to go, and nothing makes up for it.
+    story.sql("ALTER SYSTEM SET track_counts = off");
+    story.sql("SELECT pg_reload_conf()");
+    next[2].insert(1, Link { code: 1, link: None });
+    story.check(next.clone(), false, "an unchanged parent");
+    next[0].get_mut(&1).unwrap().code = 4;
+    story.check_refusal(next, "refers to a row that this commit changes");
+    site.control_postgres("stop");
+}
+
+pub fn check_an_unvalidated_key(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE payouts (code bigint); INSERT INTO payouts VALUES (1), (9);
+        ALTER TABLE payouts ADD FOREIGN KEY (code) REFERENCES bank.first (code) NOT VALID",
+    );
+    story.check(story.traded(), false, "a trade");
+    story.sql(
+        "ALTER TABLE payouts DROP CONSTRAINT payouts_code_fkey,
+            ADD CONSTRAINT mine FOREIGN KEY (code) REFERENCES bank.first ON UPDATE RESTRICT NOT VALID",
+    );
+    story.check_refusal(tables([&TWO[1..], ONE, &[]]), "the foreign key mine is in the way");
+    site.control_postgres("stop");
+}
+
+pub fn drop_no_innocent_key(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE teams (id bigint PRIMARY KEY);
+        ALTER TABLE bank.second ADD FOREIGN KEY (link) REFERENCES bank.first ON DELETE CASCADE,
+            ADD FOREIGN KEY (link) REFERENCES teams ON DELETE SET NULL ON UPDATE CASCADE,
+            ADD reviewer bigint REFERENCES bank.first ON DELETE SET NULL;
+        UPDATE bank.second SET reviewer = 2;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE bank.second SET reviewer = 1 WHERE id = NEW.id; RETURN NULL; END $$;
+        CREATE TRIGGER stamp AFTER INSERT ON bank.second FOR EACH ROW EXECUTE FUNCTION stamp()",
+    );
+    story.sql(crate::sink::FORBID_ALTERING);
+    story.check(tables([TWO, TWO, &[]]), false, "a trigger's update");
+    story.check(tables([ONE, TWO, &[]]), false, "another key's update");
+    assert_eq!(story.sql("SELECT id, reviewer FROM bank.second ORDER BY id"), "1|\n2|1");
+    site.control_postgres("stop");
+}
+
+pub fn delete_first_and_in_order(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "ALTER TABLE bank.third ADD FOREIGN KEY (link) REFERENCES bank.first,
+            ADD FOREIGN KEY (link) REFERENCES bank.second;
+        CREATE TABLE seen (number serial, what text);
+        CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO seen (what) VALUES (TG_OP || ' ' || TG_TABLE_NAME); RETURN NULL; END $$;
+        CREATE TRIGGER see AFTER INSERT OR DELETE ON bank.first FOR EACH ROW EXECUTE FUNCTION see();
+        CREATE TRIGGER see AFTER DELETE ON bank.second FOR EACH ROW EXECUTE FUNCTION see()",
+    );
+    story.check(tables([&[(2, None), (3, None)], &[], &[]]), false, "triggers");
+    let seen = story.sql("SELECT what FROM seen ORDER BY number");
+    assert_eq!(seen, "DELETE first\nDELETE second\nINSERT first");
+    site.control_postgres("stop");
+}
+
+pub fn read_what_is_committed(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE seen (level text);
+        CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO seen VALUES (current_setting('transaction_isolation')); RETURN NULL; END $$;
+        CREATE TRIGGER see AFTER DELETE ON bank.first FOR EACH ROW EXECUTE FUNCTION see();
+        ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'repeatable read'",
+    );
+    story.check(tables([ONE, ONE, &[]]), true, "another default");
+    assert_eq!(story.sql("TABLE seen"), "read committed");
+    site.control_postgres("stop");
+}
+
+pub fn end_at_an_inherited_cascade(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE whole (LIKE bank.second) PARTITION BY LIST (id);
+        ALTER TABLE whole ATTACH PARTITION bank.second DEFAULT;
+        ALTER TABLE whole ADD FOREIGN KEY (link) REFERENCES bank.first ON DELETE CASCADE",
+    );
+    story.check(tables([TWO, &[(1, Some(1)), (2, Some(2))], &[]]), false, "links");
+    story.check(tables([ONE, &[(1, Some(1))], &[]]), false, "a delete of both");
+    story.check_refusal(tables([&[], &[(1, Some(1))], &[]]), "inherits");
+    site.control_postgres("stop");
+}
+
+/// What `should_panic` does in a test harness. It marks a known issue.
+fn should_panic(expected: &str, check: impl FnOnce()) {
+    let panic = catch_unwind(AssertUnwindSafe(check)).expect_err("a known issue is gone");
+    assert!(panic.downcast_ref::<String>().is_some_and(|message| message.contains(expected)));
+}
+
+pub fn follow_a_key_of_mixed_columns(site: &Site) {
+    let mut story = Story::with(site, "ALTER TABLE bank.first ADD UNIQUE (link, code)");
+    story.check(tables([&[(1, Some(1))], &[(1, Some(1))], &[]]), false, "links");
+    story.sql(
+        "ALTER TABLE bank.second ADD owner bigint DEFAULT 1,
+            ADD FOREIGN KEY (link, owner) REFERENCES bank.first (link, code) ON UPDATE CASCADE",
+    );
+    let mut next = tables([&[(1, Some(2))], &[(1, Some(2))], &[]]);
+    next[0].get_mut(&1).unwrap().code = 5;
+    should_panic("cannot keep the foreign key", || story.check(next, false, "mixed columns"));
+    site.control_postgres("stop");
+}
+
+pub fn outlast_the_users_cascade(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "CREATE TABLE teams (id bigint PRIMARY KEY); INSERT INTO teams VALUES (1);
+        ALTER TABLE bank.second ADD FOREIGN KEY (code) REFERENCES teams ON DELETE CASCADE;
+        DELETE FROM teams; INSERT INTO teams VALUES (1)",
+    );
+    let next = tables([ONE, ONE, &[]]);
+    should_panic("under the user's delete", || story.check(next, false, "the user's delete"));
     site.control_postgres("stop");
 }

@@ -33,7 +33,7 @@ const MEMOS: [&str; 6] =
 type Test = (&'static str, Option<u16>, fn(&Site));
 
 /// The tests of one wave run at once.
-const WAVES: [&[Test]; 2] = [
+const WAVES: [&[Test]; 3] = [
     &[
         ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
         ("native_outputs_and_their_copy_outlast_kills", Some(0), outlast_kills),
@@ -69,6 +69,36 @@ const WAVES: [&[Test]; 2] = [
         ("the_sink_spares_heirs_and_namesakes", None, sink::spare_heirs_and_namesakes),
         ("the_sink_outlasts_the_retention_in_a_load", None, sink::outlast_the_retention_in_a_load),
         ("the_sink_waits_out_outages", None, sink::wait_out_outages),
+    ],
+    &[
+        (
+            "the_sink_keys_cascade_through_a_users_table",
+            None,
+            foreign_keys::cascade_through_a_users_table,
+        ),
+        (
+            "the_sink_keys_are_checked_though_not_valid",
+            None,
+            foreign_keys::check_an_unvalidated_key,
+        ),
+        ("the_sink_keys_stay_if_innocent", None, foreign_keys::drop_no_innocent_key),
+        ("the_sink_keys_leave_deletes_first", None, foreign_keys::delete_first_and_in_order),
+        ("the_sink_keys_act_on_what_is_committed", None, foreign_keys::read_what_is_committed),
+        (
+            "the_sink_keys_delete_nothing_if_inherited",
+            None,
+            foreign_keys::end_at_an_inherited_cascade,
+        ),
+        (
+            "the_sink_keys_of_mixed_columns_still_end_it",
+            None,
+            foreign_keys::follow_a_key_of_mixed_columns,
+        ),
+        (
+            "the_sink_keys_still_act_in_the_users_commits",
+            None,
+            foreign_keys::outlast_the_users_cascade,
+        ),
     ],
 ];
 

@@ -10,3 +10,4 @@
 | A delayed commit of offsets undoes a newer one. | Real. [Fixed](../bugs/delayed-commit-undoes-a-newer-one.md), but for two narrow cases. One is an expected failure. |
 | Groups stalled for 84 and 94 s under faults. | A [dead member's session begins again](../bugs/dead-members-get-new-sessions.md) at each coordinator, which would fit. An expected failure. Those runs were not repeated. |
 | A consumer read nothing of a restored ledger's source topic in 15 s. | Reproduced, for a group that had a member in the backup: [it waits for that member's session](../bugs/dead-members-get-new-sessions.md). Other groups read at once. |
+| A librdkafka group skips new results after an accepted loss. | Real. [Fixed in part](../bugs/stale-commit-skips-new-results.md). A coordinator in another shard is an expected failure. |

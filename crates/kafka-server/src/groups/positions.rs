@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
@@ -14,14 +14,16 @@ use kafka_protocol::messages::offset_fetch_response::{
 use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
-use ledgerline_protocol::topics::Committed;
+use ledgerline_protocol::topics::{Committed, PartitionId};
 
 use super::ask;
 use super::member::{Commit, OVERTAKEN, Request};
 use super::membership::caller;
-use crate::Close;
 use crate::connection::Asker;
+use crate::metadata::Software;
+use crate::offsets::{LOOKUPS_AT_ONCE, PATIENCE};
 use crate::wire::{code, text};
+use crate::{Broker, Close};
 
 /// Kafka's own limit.
 const MOST_METADATA_BYTES: usize = 4096;
@@ -83,7 +85,7 @@ pub(crate) async fn fetch_offsets(
             .map_err(|_| ResponseError::CoordinatorLoadInProgress),
         Err(error) => Err(error),
     };
-    let (error, offsets) = (code(&record), record.unwrap_or_default().1.offsets);
+    let (mut error, mut offsets) = (code(&record), record.unwrap_or_default().1.offsets);
     let (cluster, mut asked) = (ledger.cluster(), BTreeMap::<TopicName, BTreeSet<i32>>::new());
     match request.topics {
         Some(topics) => topics
@@ -98,6 +100,17 @@ pub(crate) async fn fetch_offsets(
                         .insert(partition.index as i32);
                 }
             }
+        }
+    }
+    if asker.software == Software::Librdkafka {
+        let mut wanted = BTreeSet::new();
+        for (name, indexes) in &asked {
+            let known = indexes.iter().flat_map(|&index| grant.partition(&cluster, name, index));
+            wanted.extend(known.map(|(_, partition)| partition));
+        }
+        offsets.retain(|partition, _| wanted.contains(partition));
+        if let Err(unknown) = cap_at_ends_of_histories(&asker.broker, &mut offsets).await {
+            error = unknown.code();
         }
     }
     let answer = |name: &TopicName, index: i32| {
@@ -120,4 +133,31 @@ pub(crate) async fn fetch_offsets(
         OffsetFetchResponseTopic::default().with_partitions(partitions).with_name(name)
     });
     OffsetFetchResponse::default().with_error_code(error).with_topics(topics.collect())
+}
+
+/// Moves each commit back to where its history ended, if this node holds its partition. librdkafka
+/// does not check a commit's leader epoch, so it would skip the records that have reused those offsets.
+async fn cap_at_ends_of_histories(
+    broker: &Broker,
+    offsets: &mut BTreeMap<PartitionId, Committed>,
+) -> Result<(), ResponseError> {
+    let (ledger, deadline) = (&broker.ledger, broker.clock.now() + PATIENCE);
+    let current = ledger.cluster().history;
+    let earlier = offsets.iter().filter_map(|(&partition, committed)| {
+        let history = u32::try_from(committed.leader_epoch).ok().filter(|&name| name < current)?;
+        let is_within_reach = committed.offset > ledger.extent(partition)?.start.cast_signed();
+        is_within_reach.then_some((partition, history))
+    });
+    let look_up = |(partition, history)| {
+        ledger.end_of_history(partition, history).map(move |end| (partition, end))
+    };
+    let mut ends = stream::iter(Vec::from_iter(earlier)).map(look_up).buffered(LOOKUPS_AT_ONCE);
+    let ask_again = ResponseError::CoordinatorLoadInProgress;
+    while let Some((partition, end)) =
+        broker.clock.before(deadline, ends.next()).await.ok_or(ask_again)?
+    {
+        let end = end.or(Err(ask_again))?.cast_signed();
+        offsets.entry(partition).and_modify(|commit| commit.offset = commit.offset.min(end));
+    }
+    Ok(())
 }

@@ -615,3 +615,66 @@ fn the_brokers_that_librdkafka_sees_together_list_each_group_once() {
     });
     assert!(lists.count() <= 1, "a group is listed several times");
 }
+
+/// A client whose group has this commit, in a ledger whose history 0 ended at 3. The nodes 0 and 1
+/// hold the partition.
+fn client_after_a_loss<'r>(
+    rig: &'r Rig,
+    software: &str,
+    node: u16,
+    (offset, leader_epoch): (i64, i32),
+) -> Client<'r> {
+    rig.ledger.edit_cluster(|cluster| cluster.history = 1);
+    rig.ledger.state.lock().earlier_ends = vec![3];
+    let mut request = commit(GROUP, "", -1, offset);
+    request.topics[0].partitions[0].committed_leader_epoch = leader_epoch;
+    rig.connect(coordinator(rig)).ask(8, &request);
+    let mut client = rig.connect(node);
+    client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
+    client
+}
+
+fn resumes_at(software: &str, node: u16, commit: (i64, i32)) -> (i64, i32) {
+    let rig = Rig::new();
+    let mut client = client_after_a_loss(&rig, software, node, commit);
+    let answer = &client.ask(7, &offsets_of(GROUP)).topics[0].partitions[0];
+    assert_eq!(answer.error_code, 0);
+    (answer.committed_offset, answer.committed_leader_epoch)
+}
+
+#[test]
+fn librdkafka_resumes_no_later_than_the_history_of_its_commit_ended() {
+    assert_eq!(resumes_at("librdkafka", 0, (8, 0)), (3, 0));
+    for sound in [(2, 0), (3, 0), (8, 1), (8, -1)] {
+        assert_eq!(resumes_at("librdkafka", 0, sound), sound);
+    }
+    assert_eq!(resumes_at("librdkafka", 2, (2, 0)), (2, 0));
+}
+
+#[test]
+fn librdkafka_is_told_to_ask_again_while_the_end_of_its_commits_history_is_unknown() {
+    let rig = Rig::new();
+    let mut client = client_after_a_loss(&rig, "librdkafka", 0, (8, 0));
+    client.send(7, &offsets_of(GROUP));
+    client.assert_waiting();
+    rig.commit();
+    client.assert_waiting();
+    rig.pass(8000);
+    let answer = client.receive::<OffsetFetchResponse>();
+    assert_eq!(outcome(answer.error_code), Err(ResponseError::CoordinatorLoadInProgress));
+    assert_eq!(answer.topics[0].partitions[0].committed_offset, -1);
+}
+
+#[test]
+fn clients_that_check_a_commits_history_themselves_get_the_commit_as_it_is() {
+    for software in ["apache-kafka-java", "kgo"] {
+        assert_eq!(resumes_at(software, 0, (8, 0)), (8, 0));
+    }
+}
+
+/// A known issue. Only the nodes that hold a partition know where its histories ended.
+#[test]
+#[should_panic = "new records are skipped"]
+fn a_coordinator_in_another_shard_takes_back_a_commit_of_a_lost_history() {
+    assert_eq!(resumes_at("librdkafka", 2, (8, 0)), (3, 0), "new records are skipped");
+}

@@ -14,4 +14,6 @@ The sink counts changes by itself. It reads only the name out of `history`, so w
 
 **What is left.** A `history` that is sent with another offset than its page's `next_offset` is checked only for its topic. If no record of the ledger lies at or after the reader's offset yet, the page is empty, and the 409 comes with the next record.
 
-**The test.** `a_reader_notices_that_kafka_moved_records`.
+**A regression.** An independent test of the fix, by a model, showed that a reader which stays in front of another writer's record gets 410 when retention deletes it. A reader that sends an offset without `history` now moves on, as in 0.2.0. One that sends `history` and has no number yet still gets the 410 (`caught_up_reader_gets_410`), since moving on could make it skip records silently. By a reading of the code, the sink then reloads.
+
+**The tests.** `a_reader_notices_that_kafka_moved_records`, and `a_reader_passes_over_foreign_records` for the regression.

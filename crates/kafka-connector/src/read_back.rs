@@ -117,8 +117,9 @@ async fn read_page(
                 return Ok(Some(OutputPage::Moved));
             }
             numbers.0.insert(0, (from, due..due));
-        } else if is_at_end {
+        } else if is_at_end && (wanted.offset.is_none() || wanted.history.is_some()) {
             // Without a number, a reader would not notice if the ledger's records took these offsets.
+            // One that sends no history never gets a number, and retention would overtake it here.
             next = from;
         }
         return Ok(Some(OutputPage::Records { offsets: from..next, pieces, name, numbers }));

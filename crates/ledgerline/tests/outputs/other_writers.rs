@@ -87,6 +87,12 @@ pub fn pass_over_foreign_records(site: &Site) {
     let (ids, place) = page(site, &format!("{place}&wait_ms=10000"));
     assert_eq!(ids, [1]);
 
+    // Left in front of this record, a reader would get 410 once retention deletes it.
+    write_foreign(site, 1, 10);
+    let (without_history, _) = place.split_once('&').unwrap();
+    let (_, next) = page(site, without_history);
+    assert_eq!(next.split_once('&').unwrap().0, "offset=33", "from {without_history}");
+
     let stranger: BaseProducer = producer(site).set("transactional.id", "other").create().unwrap();
     stranger.init_transactions(PATIENCE).unwrap();
     stranger.begin_transaction().unwrap();

@@ -338,6 +338,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
 - [A commit that was delayed on an old connection undid a newer one](delayed-commit-undoes-a-newer-one.md)
+- [A librdkafka group resumed at a commit of a lost history](stale-commit-skips-new-results.md)
+- [A split store stalls an order log that has resumed](split-store-stalls-a-resumed-log.md)
 - [A dead member gets a new session from each coordinator](dead-members-get-new-sessions.md)
 - [One batch that waited for its schema blocked a node's idempotent producers](waiting-batch-blocks-idempotent-producers.md)
 - [A restarted static, cooperative consumer left partitions with nobody](restarted-member-strands-partitions.md)

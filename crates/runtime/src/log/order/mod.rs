@@ -271,16 +271,16 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        let unchecked = self.witnesses.problems();
+        let elsewhere = self.elsewhere.borrow().clone().unwrap_or_default();
+        let unchecked = self.witnesses.problems(!elsewhere.is_empty());
         let problems = self.client.problems().into_iter().chain(unchecked).map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),
             message,
         });
-        let elsewhere = self.elsewhere.borrow().clone().into_iter().flatten();
         let moved = store_moves::alert(&self.store_url, &self.missing_marks.borrow());
         problems
-            .chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
+            .chain(elsewhere.into_iter().map(|node| store_copies::alert(&self.store_url, node)))
             .chain(moved)
     }
 }

@@ -94,8 +94,17 @@ pub(super) fn is_unused(history: &History) -> bool {
     history.resumed_at() == Some(history.end())
 }
 
-/// Says how to go on while a lane waits for these nodes.
-pub(super) fn waiting_for(nodes: &[String]) -> String {
+/// Says how to go on while a lane waits for these nodes. If the store is split they may well run, and
+/// this node need not know which of them use the other copy, so none is to be given up.
+pub(super) fn waiting_for(nodes: &[String], is_store_split: bool) -> String {
+    if is_store_split {
+        return format!(
+            "the order log has resumed after a restart of its servers, and takes no events until node \
+             {} has checked it. A node on another copy of the checkpoint store cannot be heard, so \
+             first give every node the same [checkpoints], and restart those that had the wrong one",
+            nodes.join(" and ")
+        );
+    }
     format!(
         "the order log has resumed after a restart of its servers, and takes no events until node {} \
          has checked it, as only a node's disk may show that batches are lost. Start that node, on \
@@ -162,4 +171,19 @@ pub async fn go_on_without_node(
         );
     }
     Ok(store.depose(name, accepted, &(Deposition::Idle(Vec::new()), ran)).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_is_advised_to_give_up_a_node_while_the_store_is_split() {
+        let [whole, split] = [false, true].map(|is_split| waiting_for(&["a".into()], is_split));
+        assert!(whole.contains("--without a"), "{whole}");
+        assert!(
+            split.contains("the same [checkpoints]") && !split.contains("--without"),
+            "{split}"
+        );
+    }
 }

@@ -90,13 +90,14 @@ impl Witnesses {
     }
 
     /// Why the lanes take no events, if they wait for a witness.
-    pub fn problems(&self) -> Vec<String> {
+    pub fn problems(&self, is_store_split: bool) -> Vec<String> {
         let Awaited { kafka_or_store, replicas } = &*self.awaited.borrow();
         let unchecked = kafka_or_store.then(|| match self.setup.only_replays {
             true => format!("{UNCHECKED}; {WITHOUT_KAFKA}"),
             false => UNCHECKED.to_owned(),
         });
-        unchecked.into_iter().chain((!replicas.is_empty()).then(|| waiting_for(replicas))).collect()
+        let unheard = (!replicas.is_empty()).then(|| waiting_for(replicas, is_store_split));
+        unchecked.into_iter().chain(unheard).collect()
     }
 
     /// Whether some lane that has resumed takes no events yet.

@@ -10,7 +10,7 @@
 
 A commit from outside the group, as after `assign()`, is the same request with which an operator's tool moves a group back, and such a tool may not ask twice. So there the commit waits 1 s. A client that has given up has closed its connection, and its commit is dropped.
 
-**What it costs.** A member that moves back just after a change of coordinator connects once more. A tool that moves a group back can wait 1 s. A coordinator keeps 32 bytes for each stored offset, which the ledger's limit bounds at about 8 MiB. No event's path changes.
+**What it costs.** A member that moves back just after a change of coordinator connects once more. If that commit is an asynchronous one of Java or kafka-python it fails, as an independent test of the fix, by a model, showed (`a_members_first_commit_to_a_new_coordinator_can_be_a_step_back`). Letting it wait like a tool's would let more delayed commits undo confirmed ones, so the refusal stays. A tool that moves a group back can wait 1 s. A coordinator keeps 32 bytes for each stored offset, which the ledger's limit bounds at about 8 MiB. No event's path changes.
 
 **What is left.** A new coordinator does not know that a stored offset was a step back, so a delayed higher one can replace it (`a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back`). That needs more in the stored record. And a commit from outside the group counts if the end of its connection comes over 1 s after it, as nothing then tells it from a tool's.
 

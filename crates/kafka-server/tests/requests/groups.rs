@@ -584,6 +584,19 @@ fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back() 
     assert_eq!(committed(&rig), 5, "a confirmed step back was undone");
 }
 
+/// A known issue. The coordinator cannot tell this commit from a delayed one.
+#[test]
+#[should_panic = "a step back was refused"]
+fn a_members_first_commit_to_a_new_coordinator_can_be_a_step_back() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    assert_eq!(first.commit(30), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let is_closed = first.commit_late(rig.connect(coordinator(&rig)), 20);
+    assert!(!is_closed, "a step back was refused");
+}
+
 /// A known issue. The ledger does not hold when a member was last heard. Sessions last 10 s here.
 #[test]
 #[should_panic = "the dead member has a new session"]

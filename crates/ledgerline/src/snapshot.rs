@@ -193,7 +193,7 @@ pub async fn end_ledger(
 }
 
 /// A node that is out of reach, or starts later, is missed. Only speed may depend on the answer.
-async fn has_running_node(identity: &Identity, config: &Config) -> bool {
+pub(crate) async fn has_running_node(identity: &Identity, config: &Config) -> bool {
     !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty()
 }
 

@@ -281,11 +281,22 @@ impl Init {
         let replaces_embedded = past.ledger.is_given_up && !past.ledger.has_log_servers;
         let replaces =
             replaces_embedded || past.is_continued_by(identity.kafka.as_ref(), self.start);
-        if replaces && !self.accept_repeated_requests {
+        if replaces && !self.accept_repeated_requests && !self.copies_embedded(&past).await? {
             spawn_blocking(move || past.ledger.wait_out_retries(Duration::ZERO)).await?;
         }
         checkpoint_store.begin_settings(settings, config).await?;
         Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
+    }
+
+    /// Whether the tables are a plain export of an embedded ledger, or from one that still runs.
+    async fn copies_embedded(&self, Past { ledger, .. }: &Past) -> anyhow::Result<bool> {
+        if !ledger.is_embedded || ledger.is_final || ledger.is_given_up {
+            return Ok(false);
+        }
+        let Some(named) = &self.from_store else { return Ok(true) };
+        let Ok(old) = Config::load(Path::new(named)) else { return Ok(false) };
+        let identity = CheckpointStore::open(&old.checkpoints)?.current_identity().await?;
+        Ok(snapshot::has_running_node(&identity, &old).await)
     }
 
     fn check_nothing_is_missing(

@@ -53,7 +53,7 @@ fn init_takes_the_tables_of_an_embedded_ledger_that_has_not_ended_only_with_a_fl
     site.refuses("init --config new.toml --from export", "had not ended");
     site.refuses("init --config new.toml --from-store old/ledgerline.toml", "had not ended");
     let said = site.succeeds("init --config new.toml --from export --accept-missing-events");
-    assert_holds(&said, "so that no retry runs again");
+    assert!(!said.contains("so that no retry runs again"), "{said}");
     site.serve("copy", "--from export").stop();
 }
 
@@ -143,9 +143,9 @@ fn a_copy_of_an_embedded_ledgers_store_has_the_events_since_its_last_checkpoint(
     let last = traffic.send(&site.url("old"), 5);
     let _new = Region::new(&site, "new", site.next_ports());
     let said = site.succeeds(
-        "init --config new.toml --from-store old/ledgerline.toml --accept-missing-events \
-         --accept-repeated-requests",
+        "init --config new.toml --from-store old/ledgerline.toml --accept-missing-events",
     );
+    assert!(!said.contains("so that no retry runs again"), "{said}");
     let copied = said.lines().find(|line| line.starts_with("Copied the tables")).unwrap();
     assert!(copied.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= last, "{said}");
 }

@@ -8,7 +8,7 @@ import os
 import shutil
 from pathlib import Path
 
-from rig import IS_CONTROL, Rig, are_ready, eventually, is_answered, need, until, verdict
+from rig import IS_CONTROL, PATIENCE_S, Rig, are_ready, eventually, is_answered, need, until, verdict
 
 LOGS, NODES = ("log0", "log1", "log2"), ("node0", "node1")
 
@@ -38,6 +38,6 @@ with Rig() as rig:
     if not IS_CONTROL:
         eventually(lambda: (rig.dir / "moved/elsewhere/node1.txt").exists(), "the split is noticed")
     reboot(rig, *LOGS)
-    is_bug = not until(lambda: is_answered(0, 1), 20)
+    is_bug = not until(lambda: is_answered(0, 1), PATIENCE_S if IS_CONTROL else 20)
     print(rig.status())
     verdict(is_bug, "no event was answered for 20 s" if is_bug else "events are answered")

@@ -192,7 +192,7 @@ pub async fn end_ledger(
     Ok(checkpoint_store.mark_final(end).await?)
 }
 
-/// A node that is out of reach, or starts later, is missed. Only speed may depend on the answer.
+/// A node that is out of reach, or starts later, is missed. So a no must be the safe answer.
 pub(crate) async fn has_running_node(identity: &Identity, config: &Config) -> bool {
     !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty()
 }

@@ -439,6 +439,6 @@ pub fn outlast_the_users_cascade(site: &Site) {
         DELETE FROM teams; INSERT INTO teams VALUES (1)",
     );
     let next = tables([ONE, ONE, &[]]);
-    should_panic("under the user's delete", || story.check(next, false, "the user's delete"));
+    should_panic("the user's delete, from", || story.check(next, false, "the user's delete"));
     site.control_postgres("stop");
 }

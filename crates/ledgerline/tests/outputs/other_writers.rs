@@ -84,6 +84,9 @@ pub fn pass_over_foreign_records(site: &Site) {
     let (_, place) = page(site, "");
     write_foreign(site, 30, 100_000);
     publish(site, 1..2);
+    eventually("a read that does not wait gets past them", || {
+        (page(site, &place).0 == [1]).then_some(())
+    });
     let (ids, place) = page(site, &format!("{place}&wait_ms=10000"));
     assert_eq!(ids, [1]);
 

@@ -16,6 +16,10 @@ fn site_with_two_backups() -> Site {
     let site = Site::new();
     let old = site.serve("old", "--from tables");
     let followers = ["near", "far"].map(|backup| site.follow("old", backup));
+    for backup in ["near", "far"] {
+        let list = site.path(backup).join("others.json");
+        eventually("each backup lists the other", || list.exists().then_some(()));
+    }
     site.succeeds("snapshot export --config old/ledgerline.toml --final");
     for backup in ["near", "far"] {
         let fence = format!("backup fence --from {backup}");

@@ -157,7 +157,10 @@ async fn cap_at_ends_of_histories(
         broker.clock.before(deadline, ends.next()).await.ok_or(ask_again)?
     {
         let end = end.or(Err(ask_again))?.cast_signed();
-        offsets.entry(partition).and_modify(|commit| commit.offset = commit.offset.min(end));
+        // Programs commit what they were told with a later offset, which must then count as current.
+        offsets.entry(partition).and_modify(|commit| {
+            (commit.offset, commit.leader_epoch) = (commit.offset.min(end), current.cast_signed());
+        });
     }
     Ok(())
 }

@@ -657,8 +657,11 @@ fn resumes_at(software: &str, node: u16, commit: (i64, i32)) -> (i64, i32) {
 
 #[test]
 fn librdkafka_resumes_no_later_than_the_history_of_its_commit_ended() {
-    assert_eq!(resumes_at("librdkafka", 0, (8, 0)), (3, 0));
-    for sound in [(2, 0), (3, 0), (8, 1), (8, -1)] {
+    // With the old leader epoch, a program that commits what it got with a later offset would be moved back.
+    for (committed, resumed) in [(8, 3), (3, 3), (2, 2)] {
+        assert_eq!(resumes_at("librdkafka", 0, (committed, 0)), (resumed, 1));
+    }
+    for sound in [(8, 1), (8, -1)] {
         assert_eq!(resumes_at("librdkafka", 0, sound), sound);
     }
     assert_eq!(resumes_at("librdkafka", 2, (2, 0)), (2, 0));
@@ -689,5 +692,5 @@ fn clients_that_check_a_commits_history_themselves_get_the_commit_as_it_is() {
 #[test]
 #[should_panic = "new records are skipped"]
 fn a_coordinator_in_another_shard_takes_back_a_commit_of_a_lost_history() {
-    assert_eq!(resumes_at("librdkafka", 2, (8, 0)), (3, 0), "new records are skipped");
+    assert_eq!(resumes_at("librdkafka", 2, (8, 0)), (3, 1), "new records are skipped");
 }

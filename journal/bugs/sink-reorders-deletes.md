@@ -14,3 +14,8 @@ with two keys ended the sink.
 role's table needs the opposite order, the sink ends, as it did before that rule.
 
 **Test.** `the_sink_keys_leave_deletes_first`, which was seen to fail.
+
+**What is left.** An independent test of this fix, by a model, showed that deleting first brings an older loss back
+(`early_delete_cascades_away_the_users_row`): a cascade takes a user's row that the same commit's update would have moved to another
+parent. Each order harms one set-up. Choosing by whether the parent has a trigger was not tried. The expected failure is
+`the_sink_keys_still_take_a_moving_row`.

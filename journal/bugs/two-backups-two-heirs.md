@@ -19,3 +19,7 @@ the same moment can both be refused, and the refusals name the files to delete.
 **The test.** `only_one_ledger_takes_over_from_two_backups_of_the_same_ledger`, which was seen to fail without the fix, and
 `a_takeover_needs_no_other_backup`. No test has the other backup in a bucket. A test of moves took over from two backups, and
 now gives up its first heir as the refusal advises.
+
+**What a test of the fix found.** An independent test, by a model, got two heirs from backups with one URL on two servers
+(`same_url_on_two_servers_allows_two_heirs`). A report is named by its URL alone, so each follower takes the other's for its own.
+No fix was tried, and it has no expected failure.

@@ -442,3 +442,21 @@ pub fn outlast_the_users_cascade(site: &Site) {
     should_panic("the user's delete, from", || story.check(next, false, "the user's delete"));
     site.control_postgres("stop");
 }
+
+pub fn follow_a_row_whose_parent_goes(site: &Site) {
+    let mut story = Story::with(
+        site,
+        "ALTER TABLE bank.second ADD FOREIGN KEY (link) REFERENCES bank.first DEFERRABLE,
+            ADD UNIQUE (id, link)",
+    );
+    story.check(tables([TWO, &[(1, Some(2))], &[]]), false, "a link");
+    story.sql(
+        "CREATE TABLE reviews AS SELECT id, link FROM bank.second;
+        ALTER TABLE reviews ADD FOREIGN KEY (link) REFERENCES bank.first ON DELETE CASCADE,
+            ADD FOREIGN KEY (id, link) REFERENCES bank.second (id, link) ON UPDATE CASCADE",
+    );
+    story.check(tables([ONE, &[(1, Some(1))], &[]]), false, "a move and a delete");
+    let reviews = story.sql("TABLE reviews");
+    should_panic("the review is gone", || assert_eq!(reviews, "1|1", "the review is gone"));
+    site.control_postgres("stop");
+}

@@ -104,6 +104,11 @@ const WAVES: [&[Test]; 4] = [
             None,
             foreign_keys::outlast_the_users_cascade,
         ),
+        (
+            "the_sink_keys_still_take_a_moving_row",
+            None,
+            foreign_keys::follow_a_row_whose_parent_goes,
+        ),
     ],
 ];
 

@@ -1,0 +1,173 @@
+//! Commits that are delayed, or are of a history that was lost.
+
+use super::*;
+
+impl<'r> Consumer<'r> {
+    /// Gives its connection up for a new one. Returns the old one, on which a commit may yet arrive.
+    pub(super) fn reconnect(&mut self, rig: &'r Rig) -> Client<'r> {
+        std::mem::replace(&mut self.client, rig.connect(coordinator(rig)))
+    }
+
+    /// Returns whether that ends the connection.
+    fn commit_late(&self, mut old: Client, offset: i64) -> bool {
+        old.send(8, &commit(GROUP, &self.joined.member_id, self.joined.generation_id, offset));
+        old.next().is_err()
+    }
+}
+
+#[test]
+fn a_commit_that_is_delayed_on_an_old_connection_undoes_no_newer_one() {
+    for (delayed, confirmed) in [(20, vec![30]), (20, vec![5]), (20, vec![5, 6])] {
+        let rig = Rig::new();
+        let (mut first, _second) = pair(&rig);
+        assert_eq!(first.commit(10), Ok(()));
+        let old = first.reconnect(&rig);
+        confirmed.iter().for_each(|&offset| assert_eq!(first.commit(offset), Ok(())));
+        let is_closed = first.commit_late(old, delayed);
+        assert_eq!((Some(&committed(&rig)), is_closed), (confirmed.last(), true));
+    }
+}
+
+#[test]
+fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_newer_one() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let old = first.reconnect(&rig);
+    assert_eq!(first.commit(30), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = true);
+    let is_closed = first.commit_late(old, 20);
+    assert_eq!((committed(&rig), is_closed), (30, true));
+    // A member that meant to go back gets through on its next connection.
+    first.reconnect(&rig);
+    assert_eq!((first.commit(20), committed(&rig)), (Ok(()), 20));
+}
+
+#[test]
+fn members_go_on_over_any_connection_and_go_back_in_a_later_generation() {
+    let rig = Rig::new();
+    let (mut first, mut second) = pair(&rig);
+    let mut other = first.reconnect(&rig);
+    for offset in [1, 2, 2, 3, 4] {
+        assert_eq!(first.commit(offset), Ok(()));
+        std::mem::swap(&mut first.client, &mut other);
+    }
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    assert_eq!(settle(&rig, &mut [&mut first, &mut second]), 2);
+    assert_eq!((second.commit(0), committed(&rig)), (Ok(()), 0));
+}
+
+#[test]
+fn a_commit_from_outside_the_group_undoes_a_newer_one_only_if_its_client_is_still_there() {
+    let rig = Rig::new();
+    let [mut tool, mut old, mut new] = [(); 3].map(|()| rig.connect(coordinator(&rig)));
+    new.ask(8, &commit(GROUP, "", -1, 30));
+    old.send(8, &commit(GROUP, "", -1, 20));
+    rig.commit();
+    drop(old);
+    rig.pass(2000);
+    assert_eq!(committed(&rig), 30);
+    // The second would not be doubted by itself, and must not get ahead of the first.
+    [5, 40].into_iter().for_each(|offset| tool.send(8, &commit(GROUP, "", -1, offset)));
+    rig.pass(2000);
+    for _ in 0..2 {
+        assert_eq!(tool.receive::<OffsetCommitResponse>().topics[0].partitions[0].error_code, 0);
+    }
+    assert_eq!(committed(&rig), 40);
+}
+
+/// A known issue. The ledger does not hold whether an offset was a step back.
+#[test]
+#[should_panic = "a confirmed step back was undone"]
+fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    assert_eq!(first.commit(10), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let old = first.reconnect(&rig);
+    assert_eq!([first.commit(25), first.commit(5)], [Ok(()); 2]);
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = true);
+    first.commit_late(old, 20);
+    assert_eq!(committed(&rig), 5, "a confirmed step back was undone");
+}
+
+/// A known issue. The coordinator cannot tell this commit from a delayed one.
+#[test]
+#[should_panic = "a step back was refused"]
+fn a_members_first_commit_to_a_new_coordinator_can_be_a_step_back() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    assert_eq!(first.commit(30), Ok(()));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let is_closed = first.commit_late(rig.connect(coordinator(&rig)), 20);
+    assert!(!is_closed, "a step back was refused");
+}
+
+/// A client whose group has this commit, in a ledger whose history 0 ended at 3. The nodes 0 and 1
+/// hold the partition.
+fn client_after_a_loss<'r>(
+    rig: &'r Rig,
+    software: &str,
+    node: u16,
+    (offset, leader_epoch): (i64, i32),
+) -> Client<'r> {
+    rig.ledger.edit_cluster(|cluster| cluster.history = 1);
+    rig.ledger.state.lock().earlier_ends = vec![3];
+    let mut request = commit(GROUP, "", -1, offset);
+    request.topics[0].partitions[0].committed_leader_epoch = leader_epoch;
+    rig.connect(coordinator(rig)).ask(8, &request);
+    let mut client = rig.connect(node);
+    client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
+    client
+}
+
+fn resumes_at(software: &str, node: u16, commit: (i64, i32)) -> (i64, i32) {
+    let rig = Rig::new();
+    let mut client = client_after_a_loss(&rig, software, node, commit);
+    let answer = &client.ask(7, &offsets_of(GROUP)).topics[0].partitions[0];
+    assert_eq!(answer.error_code, 0);
+    (answer.committed_offset, answer.committed_leader_epoch)
+}
+
+#[test]
+fn librdkafka_resumes_no_later_than_the_history_of_its_commit_ended() {
+    // With the old leader epoch, a program that commits what it got with a later offset would be moved back.
+    for (committed, resumed) in [(8, 3), (3, 3), (2, 2)] {
+        assert_eq!(resumes_at("librdkafka", 0, (committed, 0)), (resumed, 1));
+    }
+    for sound in [(8, 1), (8, -1)] {
+        assert_eq!(resumes_at("librdkafka", 0, sound), sound);
+    }
+    assert_eq!(resumes_at("librdkafka", 2, (2, 0)), (2, 0));
+}
+
+#[test]
+fn librdkafka_is_told_to_ask_again_while_the_end_of_its_commits_history_is_unknown() {
+    let rig = Rig::new();
+    let mut client = client_after_a_loss(&rig, "librdkafka", 0, (8, 0));
+    client.send(7, &offsets_of(GROUP));
+    client.assert_waiting();
+    rig.commit();
+    client.assert_waiting();
+    rig.pass(8000);
+    let answer = client.receive::<OffsetFetchResponse>();
+    assert_eq!(outcome(answer.error_code), Err(ResponseError::CoordinatorLoadInProgress));
+    assert_eq!(answer.topics[0].partitions[0].committed_offset, -1);
+}
+
+#[test]
+fn clients_that_check_a_commits_history_themselves_get_the_commit_as_it_is() {
+    for software in ["apache-kafka-java", "kgo"] {
+        assert_eq!(resumes_at(software, 0, (8, 0)), (8, 0));
+    }
+}
+
+/// A known issue. Only the nodes that hold a partition know where its histories ended.
+#[test]
+#[should_panic = "new records are skipped"]
+fn a_coordinator_in_another_shard_takes_back_a_commit_of_a_lost_history() {
+    assert_eq!(resumes_at("librdkafka", 2, (8, 0)), (3, 1), "new records are skipped");
+}

@@ -15,5 +15,7 @@ That was wrong: with the real 30 s, 16 epochs in flight and 1.5 s for each, none
 It applies only while the lane has used under a quarter of its room for keys. Below 7.5 s in flight, batches are as before.
 
 **What is left.** Requests that are under way when epochs first become that slow may still end as unknown. A retry with the same key gets the answer.
+`simulate 7200386 --change-lanes --scopes --timers --builds` at 322588fe refused two requests as stale for a minute, while a backlog of timers kept each epoch in flight for 2.5 s.
+Its grace is 300 ms, and its lanes held a quarter or more of their 16 keys, so by reading the grace could not grow. No answer was wrong, and no fix was tried.
 
 **The test.** `requests_are_answered_however_long_the_epochs_in_flight_take`.

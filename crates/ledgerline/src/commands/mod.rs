@@ -27,6 +27,8 @@ mod zones;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+
 use crate::Application;
 
 /// The engine's commands. Flatten this into a `clap` parser to offer them beside your own.
@@ -96,7 +98,14 @@ pub enum Command {
 
 impl Command {
     /// Carries out the command for `application`.
-    pub async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
+    // An `async fn` is compiled in the crate that polls it, which would compile the whole server again
+    // in every binary. The box keeps that code in this crate.
+    #[inline(never)]
+    pub fn run(self, application: Arc<Application>) -> BoxFuture<'static, anyhow::Result<()>> {
+        Box::pin(self.dispatch(application))
+    }
+
+    async fn dispatch(self, application: Arc<Application>) -> anyhow::Result<()> {
         match self {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,

@@ -75,7 +75,7 @@ def check_refusal(earlier: Path, ledger: Ledger, out: Path) -> None:
         commands.append(["serve", "--dir", ledger.folder])
     for words in commands:
         ended = subprocess.run([earlier, *words], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-        assert ended.returncode == 1 and "format 7" in ended.stderr, f"{earlier} {words}: {ended.stderr}"
+        assert ended.returncode == 1 and "format 8" in ended.stderr, f"{earlier} {words}: {ended.stderr}"
 
 
 def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:

@@ -235,7 +235,11 @@ impl KeySet {
             out.extend_from_slice(key);
         }
         trigger.into_iter().for_each(|trigger| trigger.write(out));
-        let flag = if rules == Rules::First { 0 } else { OF_SECOND_RULES };
+        let flag = match rules {
+            Rules::First => 0,
+            Rules::Second => OF_SECOND_RULES,
+            Rules::Third => OF_THIRD_RULES,
+        };
         let Some(metadata) = metadata else { return out.push(END | flag) };
         out.push(END_WITH_METADATA | flag);
         metadata.pack(out);
@@ -274,8 +278,10 @@ impl KeySet {
 /// Either byte would stand for a key of length 0.
 const END: u8 = 0;
 const END_WITH_METADATA: u8 = 1;
-/// A flag in either. They would then stand for a key of length 1, which is too short as well.
+/// Flags in either. They would then stand for a key of length 1 or 2, which is too short as well.
 const OF_SECOND_RULES: u8 = 4;
+const OF_THIRD_RULES: u8 = 8;
+const RULES_MASK: u8 = OF_SECOND_RULES | OF_THIRD_RULES;
 
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
 /// whether it may be written. A byte with its length and rights precedes each.
@@ -292,8 +298,11 @@ impl<'a> PackedKeys<'a> {
     #[inline]
     pub fn rules(&mut self) -> Rules {
         self.take_trigger();
-        let is_first = self.0.first().is_some_and(|end| end & OF_SECOND_RULES == 0);
-        if is_first { Rules::First } else { Rules::Second }
+        match self.0.first().map(|end| end & RULES_MASK) {
+            Some(0) => Rules::First,
+            Some(OF_SECOND_RULES) => Rules::Second,
+            _ => Rules::Third,
+        }
     }
 
     /// The keys, each with whether it may be read.
@@ -319,7 +328,7 @@ impl<'a> PackedKeys<'a> {
     fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
         self.take_trigger();
         let (end, rest) = self.0.split_first()?;
-        match end & !OF_SECOND_RULES {
+        match end & !RULES_MASK {
             END => Some((Metadata::NONE, rest)),
             END_WITH_METADATA => Metadata::unpack(rest),
             _ => None,

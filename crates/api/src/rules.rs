@@ -7,18 +7,20 @@
 use std::cell::Cell;
 
 /// The rules by which events are read and run.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     /// Those of batches up to version 7. A decimal's intermediate results have 128 bits, a JSON number
     /// passes through a double, and any event may be scouted on guessed rows.
     First,
+    /// Those of batches of version 8.
+    Second,
     /// Those of new batches.
     #[default]
-    Second,
+    Third,
 }
 
 thread_local! {
-    static CURRENT: Cell<Rules> = const { Cell::new(Rules::Second) };
+    static CURRENT: Cell<Rules> = const { Cell::new(Rules::Third) };
 }
 
 impl Rules {

@@ -15,7 +15,7 @@ use super::objects::Objects;
 use super::{CheckpointStoreError, IDENTITY, Result};
 
 /// Raise it in each release that stores anything which the one before would misread or ignore.
-const LEDGER_FORMAT: u32 = 7;
+const LEDGER_FORMAT: u32 = 8;
 /// The version of all other documents, and the oldest ledger's format. Names and digests are made
 /// of their bytes.
 const VERSION: u32 = 2;

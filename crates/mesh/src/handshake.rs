@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
-const VERSION: u64 = 14;
+const VERSION: u64 = 15;
 const WELCOME: u8 = 0;
 /// Stands for the dialler in the hello of a [probe](super::probe), which asks for a node by name.
 const PROBE: u64 = u64::MAX;

@@ -56,12 +56,13 @@ fn a_batch_is_written_with_only_the_sections_that_it_needs() {
     let runs = [vec![builder.finish(partition, Position::START, Position::new(3, 10))]];
     let sections = Sections { runs: &runs, reads: &[read()], ..Sections::default() };
     let header = Header { epoch: Epoch(1), ..Header::default() };
-    assert_eq!(Batch::encode(LEDGER, header, sections).0, record(8, &[&tagged()]));
-    for version in 4..=8 {
+    assert_eq!(Batch::encode(LEDGER, header, sections).0, record(9, &[&tagged()]));
+    for version in 4..=9 {
         let batch = Batch::decode(LEDGER, &record(version, &[&tagged()])).unwrap().unwrap();
         assert_eq!(batch.digests_rejections, version < 6);
         assert_eq!(batch.has_older_records, version < 7);
         assert_eq!(batch.rules == ledgerline_api::erased::Rules::First, version < 8);
+        assert_eq!(batch.rules == ledgerline_api::erased::Rules::Third, version > 8);
     }
 }
 

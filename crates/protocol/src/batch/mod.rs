@@ -27,13 +27,14 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 8;
+const VERSION: u8 = 9;
 /// It has the same bytes as the version before, and names [`Planning::Second`].
 const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
 const LAST_VERSION_OF_OLDER_RECORDS: u8 = 6;
 const LAST_VERSION_OF_FIRST_RULES: u8 = 7;
+const VERSION_OF_SECOND_RULES: u8 = 8;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -172,9 +173,11 @@ impl Batch {
         if version < FIRST_VERSION_OF_SECOND_PLANNING {
             batch.planning = Planning::First;
         }
-        if version <= LAST_VERSION_OF_FIRST_RULES {
-            batch.rules = Rules::First;
-        }
+        batch.rules = match version {
+            ..=LAST_VERSION_OF_FIRST_RULES => Rules::First,
+            VERSION_OF_SECOND_RULES => Rules::Second,
+            _ => Rules::Third,
+        };
         batch.read_sections(version, reader, bytes)?;
         batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;
         batch.has_older_records = version <= LAST_VERSION_OF_OLDER_RECORDS;

@@ -27,7 +27,7 @@ mod zones;
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::LocalBoxFuture;
 
 use crate::Application;
 
@@ -101,7 +101,7 @@ impl Command {
     // An `async fn` is compiled in the crate that polls it, which would compile the whole server again
     // in every binary. The box keeps that code in this crate.
     #[inline(never)]
-    pub fn run(self, application: Arc<Application>) -> BoxFuture<'static, anyhow::Result<()>> {
+    pub fn run(self, application: Arc<Application>) -> LocalBoxFuture<'static, anyhow::Result<()>> {
         Box::pin(self.dispatch(application))
     }
 

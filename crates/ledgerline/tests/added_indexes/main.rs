@@ -1,10 +1,12 @@
 //! Adding indexes to tables that have rows, on real processes that are killed under load.
 //!
-//! The tests start this same executable as their nodes, so they have no test harness.
+//! The tests start this same executable as their nodes, so they have their own `main`.
 
 mod application;
 mod busy;
 mod coins;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod site;
 
 use std::process::{Child, ExitCode};
@@ -27,24 +29,15 @@ fn main() -> ExitCode {
         ("indexes_are_added_whole_or_not_at_all", add_indexes as fn(&Site)),
         ("partial_indexes_are_rebuilt", coins::replay_and_rebuild),
     ];
-    let start = |(name, story): (&str, fn(&Site))| {
+    let on_both = |(name, story): (&str, fn(&Site))| {
         [("embedded", false), ("cluster", true)].map(|(kind, is_cluster)| {
-            (format!("{kind}_{name}"), thread::spawn(move || story(&Site::new(is_cluster))))
+            harness::test(format!("{kind}_{name}"), move || story(&Site::new(is_cluster)))
         })
     };
-    let last = std::iter::once_with(|| {
-        let story = || list_lost_events(&Site::new(true));
-        ("lost_events_are_listed_across_a_refused_index".to_owned(), thread::spawn(story))
+    let last = harness::test("lost_events_are_listed_across_a_refused_index", || {
+        list_lost_events(&Site::new(true));
     });
-    let mut code = ExitCode::SUCCESS;
-    for (name, thread) in stories.into_iter().flat_map(start).chain(last) {
-        let passed = thread.join().is_ok();
-        let verdict = if passed { "ok" } else { "FAILED" };
-        println!("test {name} ... {verdict}");
-        code = if passed { code } else { ExitCode::FAILURE };
-    }
-    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 5 passed" } else { "FAILED" });
-    code
+    harness::run(stories.into_iter().flat_map(on_both).chain([last]))
 }
 
 /// Starts a ledger that has the next version at hand, and returns the follower of its backup.

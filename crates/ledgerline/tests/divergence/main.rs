@@ -1,9 +1,11 @@
 //! An application that is not deterministic stops every node loudly, and keeps them stopped.
 //!
-//! The test starts this same executable as its nodes, so it has no test harness.
+//! The test starts this same executable as its nodes, so it has its own `main`.
 
 mod activations;
 mod builds;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod lost_disks;
 mod replay;
 mod rollouts;
@@ -90,6 +92,10 @@ fn application() -> Application {
     })
 }
 
+macro_rules! tests {
+    ($($test:path),* $(,)?) => { [$(harness::test(stringify!($test), $test)),*] };
+}
+
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
         if std::env::args().any(|argument| argument == upgrades::PROPOSE) {
@@ -97,53 +103,47 @@ fn main() -> ExitCode {
         }
         return ledgerline::main(application());
     }
-    for (shards, place) in [(2, "key"), (2, "row"), (2, "result"), (1, "row"), (1, "result")] {
-        replicas_that_disagree_stop_the_ledger(shards, place);
-        println!("test replicas that disagree on a {place} stop {shards} shard(s) ... ok");
-    }
-    replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row();
-    replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
-    replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
-    lost_disks::no_build_changes_a_result_after_the_loss_of_every_disk();
-    lost_disks::a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered();
-    println!("test replays change no result ... ok");
-    builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
-    builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
-    builds::a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation();
-    builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
-    builds::a_build_is_refused_for_a_key_of_any_shard();
-    println!("test no build hides a row ... ok");
-    rollouts::a_build_that_disagrees_exits_alone_while_the_ledger_goes_on();
-    rollouts::a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on();
-    rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order();
-    rollouts::status_says_that_results_wait_while_no_build_runs_in_every_shard();
-    rollouts::a_layout_in_which_no_build_has_every_shard_is_refused();
-    rollouts::a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for();
-    rollouts::a_hotfix_is_rolled_back_under_load();
-    timers::a_hotfix_and_its_rollback_take_over_while_timers_fire();
-    println!("test no deploy changes an answer ... ok");
-    timers::overdue_timers_of_two_streams_fire_earliest_first();
-    println!("test timers fire in order ... ok");
-    upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
-    upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
-    upgrades::an_older_ledger_is_not_restored_in_another_form();
-    upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
-    upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
-    upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged(
-    );
-    upgrades::a_resize_that_an_earlier_release_proposed_is_resumed();
-    println!("test no build misreads a row ... ok");
-    samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event();
-    samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event();
-    println!("test no version rejects what the ledger has run ... ok");
-    activations::a_command_of_another_build_than_the_nodes_activates_nothing();
-    activations::an_interrupted_activation_is_checked_again_by_the_build_that_finishes_it();
-    activations::a_version_is_refused_if_it_cannot_parse_a_pending_timer();
-    activations::a_build_that_arrives_after_the_approval_is_checked_before_the_version_begins();
-    activations::a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint();
-    activations::a_build_is_refused_if_its_default_would_change_a_stored_row();
-    println!("test what was checked is what runs ... ok");
-    salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
-    println!("test a lost table is written back ... ok");
-    ExitCode::SUCCESS
+    let leaks = [(2, "key"), (2, "row"), (2, "result"), (1, "row"), (1, "result")];
+    let disagreements = leaks.map(|(shards, place)| {
+        let name = format!("replicas_that_disagree_on_a_{place}_stop_{shards}_shards");
+        harness::test(name, move || replicas_that_disagree_stop_the_ledger(shards, place))
+    });
+    let tests = tests![
+        replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row,
+        replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay,
+        replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build,
+        lost_disks::no_build_changes_a_result_after_the_loss_of_every_disk,
+        lost_disks::a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered,
+        builds::a_build_that_places_one_stored_key_elsewhere_is_refused,
+        builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started,
+        builds::a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation,
+        builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it,
+        builds::a_build_is_refused_for_a_key_of_any_shard,
+        rollouts::a_build_that_disagrees_exits_alone_while_the_ledger_goes_on,
+        rollouts::a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on,
+        rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order,
+        rollouts::status_says_that_results_wait_while_no_build_runs_in_every_shard,
+        rollouts::a_layout_in_which_no_build_has_every_shard_is_refused,
+        rollouts::a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for,
+        rollouts::a_hotfix_is_rolled_back_under_load,
+        timers::a_hotfix_and_its_rollback_take_over_while_timers_fire,
+        timers::overdue_timers_of_two_streams_fire_earliest_first,
+        upgrades::a_build_that_stores_a_column_in_another_form_is_refused,
+        upgrades::an_older_ledger_refuses_another_form_once_it_has_run,
+        upgrades::an_older_ledger_is_not_restored_in_another_form,
+        upgrades::a_version_is_activated_only_if_it_reads_every_stored_row,
+        upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation,
+        upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged,
+        upgrades::a_resize_that_an_earlier_release_proposed_is_resumed,
+        samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event,
+        samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event,
+        activations::a_command_of_another_build_than_the_nodes_activates_nothing,
+        activations::an_interrupted_activation_is_checked_again_by_the_build_that_finishes_it,
+        activations::a_version_is_refused_if_it_cannot_parse_a_pending_timer,
+        activations::a_build_that_arrives_after_the_approval_is_checked_before_the_version_begins,
+        activations::a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint,
+        activations::a_build_is_refused_if_its_default_would_change_a_stored_row,
+        salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it,
+    ];
+    harness::run(disagreements.into_iter().chain(tests))
 }

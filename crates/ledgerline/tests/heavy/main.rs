@@ -1,10 +1,11 @@
 //! Traffic that is small in the order log and huge once it runs. The ledger must give the serial
 //! results and stay within `memory_mib`, also when it replays that traffic after a crash.
 //!
-//! The test starts this same executable as its nodes, so it has no test harness. An argument picks
-//! the cases whose names contain it.
+//! The test starts this same executable as its nodes, so it has its own `main`.
 
 mod application;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod site;
 
 use std::process::ExitCode;
@@ -189,25 +190,21 @@ fn main() -> ExitCode {
     if arguments.iter().any(|argument| argument == "--config" || argument == "serve") {
         return ledgerline::main(application::build());
     }
-    let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
-    for (kind, start) in
-        [("cluster", Site::cluster as fn(_, _) -> Site), ("embedded", Site::embedded)]
-    {
-        for &(name, memory_mib, most_mib, case) in CASES {
-            if !format!("{kind}::{name}").contains(filter) {
-                continue;
-            }
-            let mut site = start(memory_mib, most_mib);
-            run_small_events(&mut site);
-            let began = Instant::now();
-            case(&mut site);
-            let (peak_mib, took) = (site.check_memory(), began.elapsed());
-            site.crash();
-            site.send([Chore { reads: 0..3, ..Chore::default() }]);
-            site.check();
-            let replay_mib = site.check_memory();
-            println!("test {kind}::{name} ... ok ({took:.1?}; {peak_mib}, then {replay_mib} MiB)");
-        }
-    }
-    ExitCode::SUCCESS
+    let kinds = [("cluster", Site::cluster as fn(_, _) -> Site), ("embedded", Site::embedded)];
+    harness::run(kinds.into_iter().flat_map(|(kind, start)| {
+        CASES.iter().map(move |&(name, memory_mib, most_mib, case)| {
+            harness::test(format!("{kind}::{name}"), move || {
+                let mut site = start(memory_mib, most_mib);
+                run_small_events(&mut site);
+                let began = Instant::now();
+                case(&mut site);
+                let (peak_mib, took) = (site.check_memory(), began.elapsed());
+                site.crash();
+                site.send([Chore { reads: 0..3, ..Chore::default() }]);
+                site.check();
+                let replay_mib = site.check_memory();
+                println!("{kind}::{name} took {took:.1?}; {peak_mib}, then {replay_mib} MiB");
+            })
+        })
+    }))
 }

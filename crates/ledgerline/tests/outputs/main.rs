@@ -1,10 +1,11 @@
 //! Emitted records, the change feed and the PostgreSQL sink, on real processes that are killed under load.
 //!
-//! The tests start this same executable as their nodes, so they have no test harness. An argument
-//! picks the tests whose names hold it.
+//! The tests start this same executable as their nodes, so they have their own `main`.
 
 mod application;
 mod foreign_keys;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod histories;
 mod other_writers;
 mod sink;
@@ -33,7 +34,6 @@ const MEMOS: [&str; 6] =
 /// Its name, its [brokers](Site::brokers), and its story.
 type Test = (&'static str, Option<u16>, fn(&Site));
 
-/// The tests of one wave run at once.
 const WAVES: [&[Test]; 4] = [
     &[
         ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
@@ -117,19 +117,9 @@ fn main() -> ExitCode {
     if arguments.iter().any(|it| it == "--config" || it == "--dir" || it.starts_with("--from")) {
         return ledgerline::main(application::build());
     }
-    let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
-    let start =
-        |&(name, brokers, test): &Test| (name, thread::spawn(move || test(&Site::new(brokers))));
-    let chosen = |wave: &&[Test]| {
-        Vec::from_iter(wave.iter().filter(|test| test.0.contains(filter)).map(start))
-    };
-    let mut code = ExitCode::SUCCESS;
-    for (name, thread) in WAVES.iter().flat_map(chosen) {
-        let passed = thread.join().is_ok();
-        println!("test {name} ... {}", if passed { "ok" } else { "FAILED" });
-        code = if passed { code } else { ExitCode::FAILURE };
-    }
-    code
+    let test =
+        |&(name, brokers, story): &Test| harness::test(name, move || story(&Site::new(brokers)));
+    harness::run(WAVES.into_iter().flatten().map(test))
 }
 
 fn outlast_kills(site: &Site) {

@@ -1,12 +1,13 @@
 //! An event that hangs or crashes the application has a way out, and no other event has.
 //!
-//! The tests start this same executable as their nodes, so they have no test harness. An argument
-//! picks the tests whose names hold it.
+//! The tests start this same executable as their nodes, so they have their own `main`.
 
 mod application;
 mod cluster;
 mod embedded;
 mod endings;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod local;
 mod site;
 
@@ -25,7 +26,7 @@ const HEALTHY: &str = r#"{"key":1}"#;
 const TIME_LIMIT: [&str; 2] = ["--time-limit", "10"];
 
 macro_rules! tests {
-    ($($test:path),* $(,)?) => { [$((stringify!($test), $test as fn())),*] };
+    ($($test:path),* $(,)?) => { [$(harness::test(stringify!($test), $test)),*] };
 }
 
 fn main() -> ExitCode {
@@ -67,16 +68,7 @@ fn main() -> ExitCode {
         local::a_node_that_was_given_up_and_ran_the_event_keeps_none_of_its_writes,
         cluster::an_event_whose_result_is_published_is_not_rejected,
     ];
-    let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
-    let chosen = tests.into_iter().filter(|(name, _)| name.contains(filter));
-    let running: Vec<_> = chosen.map(|(name, test)| (name, std::thread::spawn(test))).collect();
-    let mut code = ExitCode::SUCCESS;
-    for (name, thread) in running {
-        let passed = thread.join().is_ok();
-        println!("test {name} ... {}", if passed { "ok" } else { "FAILED" });
-        code = if passed { code } else { ExitCode::FAILURE };
-    }
-    code
+    harness::run(tests)
 }
 
 fn failing(stage: &str, how: &str) -> String {

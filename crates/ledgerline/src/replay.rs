@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use futures::future::BoxFuture;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
@@ -24,7 +25,18 @@ use crate::Application;
 use crate::ending::{Goal, Results, approve_end};
 
 /// Returns once the newest checkpoint holds all of the order log, and `goal` is met.
-pub(crate) async fn replay(
+// The box keeps this code from being compiled again in each crate that awaits an export.
+#[inline(never)]
+pub(crate) fn replay<'a>(
+    application: &'a Arc<Application>,
+    config: &'a Config,
+    checkpoint_store: &'a CheckpointStore,
+    goal: Goal,
+) -> BoxFuture<'a, Result<()>> {
+    Box::pin(replay_each_configuration(application, config, checkpoint_store, goal))
+}
+
+async fn replay_each_configuration(
     application: &Arc<Application>,
     config: &Config,
     checkpoint_store: &CheckpointStore,

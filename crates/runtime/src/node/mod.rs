@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
@@ -143,10 +144,10 @@ impl Node {
     ///
     /// On its way out it calls `drain`, perhaps twice. That should take no more requests, and return
     /// once those in progress are answered.
-    pub async fn run<F: Future<Output = ()>>(
+    pub async fn run<F: Future<Output = ()> + Send>(
         self,
         shutdown: impl Future<Output = ()>,
-        drain: impl Fn() -> F,
+        drain: impl Fn() -> F + Sync,
     ) -> Result<()> {
         let stopping = CancellationToken::new();
         let stop_when_asked = async {
@@ -167,10 +168,21 @@ impl Node {
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
         };
+        let boxed_drain = || Box::pin(drain()) as BoxFuture<()>;
         tokio::select! {
-            outcome = self.live(&stopping, &drain) => outcome,
+            outcome = self.live_boxed(&stopping, &boxed_drain) => outcome,
             never = stop_when_asked => never,
         }
+    }
+
+    /// An `async fn` is compiled in each crate that polls it. The box keeps a node's code in this one.
+    #[inline(never)]
+    fn live_boxed<'a, 'd>(
+        &'a self,
+        stopping: &'a CancellationToken,
+        drain: &'a (dyn Fn() -> BoxFuture<'d, ()> + Sync),
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.live(stopping, drain))
     }
 
     async fn live<F: Future<Output = ()>>(

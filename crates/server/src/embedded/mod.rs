@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
+use futures::future::LocalBoxFuture;
 use ledgerline_api::Application;
 use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
@@ -91,7 +92,17 @@ impl EmbeddedLedger {
     }
 
     /// As [`Self::open`], but a new ledger is restored from a moment of a backup, if one is named.
-    pub async fn open_or_restore(
+    // The box keeps this code from being compiled again in each crate that awaits it.
+    #[inline(never)]
+    pub fn open_or_restore(
+        application: Arc<Application>,
+        options: &Options,
+        backup: Option<(CheckpointsConfig, Moment)>,
+    ) -> LocalBoxFuture<'_, Result<Self>> {
+        Box::pin(Self::lock_and_open(application, options, backup))
+    }
+
+    async fn lock_and_open(
         application: Arc<Application>,
         options: &Options,
         backup: Option<(CheckpointsConfig, Moment)>,

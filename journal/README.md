@@ -132,6 +132,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
+- [one-heir](one-heir.md): only a ledger's first backup takes over unaided, and what no lease or token can detect.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
 - [console-panels](console-panels.md): where the console gets the lag of groups, and the counts of outputs and timers.
 - [another-region](another-region.md): a fence that records the end, a lease without agreeing clocks, and lost events without a replay.

@@ -60,6 +60,7 @@ has taken over from the first, which may be out of reach too. Refusing would def
 (`a_takeover_from_a_backup_that_is_out_of_reach_prevents_a_second`)
 
 That is a proof only while the other location cannot be read. If it can, [the takeover is refused](bugs/two-backups-two-heirs.md).
+If it cannot, [the operator's word now decides](one-heir.md).
 
 ## An HTTP reader that sends no history
 

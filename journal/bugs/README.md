@@ -395,6 +395,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`init` took the tables of an embedded ledger that had not ended](init-takes-a-running-embedded-ledger.md)
 - [An export joined other tables in its folder, and then did not load](export-joins-other-tables.md)
 - [The fixes of starting over had six faults of their own](faults-in-the-fixes-of-starting-over.md)
+- [A backup forgot what its ledger keeps, and what it keeps itself](a-backup-forgets-what-to-keep.md)
 - [Two backups of one ledger each appointed an heir](two-backups-two-heirs.md)
 - [`backup lost-events` listed batches that never ran](lost-events-lists-refused-batches.md)
 - [A failed `local up` removed the ledger that had taken over](failed-local-up-removes-the-heir.md)

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
 use crate::points::PointName;
-use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
 use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
 
@@ -48,9 +47,9 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    /// That of the ledger in `store`, whose backup at `url` is fenced.
-    pub fn new(store: &CheckpointStore, url: &str) -> Replaced {
-        Replaced { url: url.into(), report: store.files().locate(&report_path(url)) }
+    /// That of the ledger in `store`, whose backup at `url` is fenced, and has its `report` at that path.
+    pub fn new(store: &CheckpointStore, url: &str, report: &str) -> Replaced {
+        Replaced { url: url.into(), report: store.files().locate(report) }
     }
 
     /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that
@@ -175,7 +174,8 @@ impl Backup {
         );
         tokio::time::sleep(lease.max(CLEARANCE).mul_f64(CLOCK_MARGIN)).await;
 
-        let (end, damage) = self.readable_end().await?;
+        let (mut end, damage) = self.readable_end().await?;
+        end.reach.settings = self.surviving_settings().await?;
         if let Some(damage) = damage {
             tracing::warn!("the backup's last epochs cannot be read, and are left out: {damage}");
         }

@@ -12,14 +12,17 @@
 //! indexes/      their parts' and layers' documents
 //! data/ topics/ their files, under the names that they have in the ledger's store
 //! documents/    the identity, configurations and verdicts, in bundles that are each stored twice
+//! settings.json the ledger's settings
+//! keep.json     for how long it keeps every moment
+//! renewals/     the last renewals of its lease
 //! lease*.json   the lease that binds the ledger's nodes, if any, and that it has ended
 //! fence*.json   that it is fenced, and where it ends
-//! others.json   the ledger's other backups, if it has any
+//! standing.json whether it is the ledger's first backup, and which others that has
 //! heir.json     which ledger has taken over
 //! ```
 //!
-//! Whatever is named is written before what names it. Only `reach/` ever changes, and it only
-//! saves a search. So a [`Follower`] may be killed at any point, and two may run at once.
+//! Whatever is named is written before what names it. No epoch or checkpoint ever changes, and
+//! `reach/` only saves a search. So a [`Follower`] may be killed at any point, and two may run at once.
 
 #[macro_use]
 extern crate ledgerline_planted;
@@ -32,10 +35,12 @@ mod heir;
 mod log;
 mod lost;
 mod moments;
-mod others;
 mod points;
+mod renewals;
 mod report;
 mod retention;
+mod settings;
+mod standing;
 mod stretches;
 mod verdicts;
 mod verify;
@@ -49,20 +54,21 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{CheckpointsConfig, LedgerSettings};
 use ledgerline_order_log::Records;
 use ledgerline_protocol::LaneId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{LoggedBatch, LoggedEpoch};
 pub use self::fence::{Fence, Replaced, shows_fence};
-pub use self::follow::{Follower, Settings, Totals};
+pub use self::follow::{Follower, Keep, Settings, Totals};
 pub use self::log::LogReader;
 pub use self::lost::LostEvent;
 pub use self::moments::{Moment, Route, Span};
-pub use self::others::note_other_backups;
 pub use self::points::Point;
+pub use self::renewals::RENEWAL;
 pub use self::report::{Access, Report};
 pub use self::verify::Findings;
 
@@ -70,7 +76,6 @@ const ROOT: &str = "backup.json";
 /// With this copy, a backup that has lost its root can still be fenced and restored. One whose root is
 /// damaged can be followed too.
 const SPARE_ROOT: &str = "documents/backup.copy.json";
-const SETTINGS: &str = "settings.json";
 /// Raise it in each release that stores anything here which the one before would misread.
 const FORMAT: u32 = 1;
 /// How many files are read or copied at a time. Each takes up to about 16 MiB of memory.
@@ -191,11 +196,11 @@ impl Backup {
         Ok(backup)
     }
 
-    /// The ledger's latest settings, unless the backup is of an earlier release or has lost them.
-    pub async fn settings(&self) -> anyhow::Result<Option<LedgerSettings>> {
-        match self.files.find(SETTINGS).await {
+    /// A document, unless it is missing or damaged.
+    async fn find_whole<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Option<T>> {
+        match self.files.find(path).await {
             Err(error) if error.is_damage() => Ok(None),
-            found => Ok(found.map_err(of_backup)?),
+            found => Ok(found?),
         }
     }
 

@@ -60,6 +60,9 @@ pub(crate) struct PointDocument {
     /// Whether the backup had the ledger's settings by then, so that their loss is noticed.
     #[serde(default)]
     pub has_settings: bool,
+    /// Likewise for its standing, and the time that it keeps.
+    #[serde(default)]
+    pub has_standing: bool,
 }
 
 /// A checkpoint in a backup, with all that a replay needs beside the order log.
@@ -100,6 +103,17 @@ impl Backup {
             true => Ok(point),
             false => Err(of_backup(self.files.corrupt(&name.path(), "it is of another epoch"))),
         }
+    }
+
+    /// The document of the newest point that is not damaged.
+    pub(crate) async fn newest_whole_point(&self) -> Result<Option<PointDocument>> {
+        for name in self.points().await?.into_iter().rev() {
+            match self.point(name).await {
+                Err(error) if error.is::<Damage>() => {}
+                point => return point.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     /// Gives the indexes their bytes. `known` holds those of the point before, and then of this one.

@@ -10,11 +10,16 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Backup;
+
 const REPORTS: &str = "backups/reports";
 
 /// How far one backup reached when its follower last said so.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// Where it lies in the ledger's store.
+    #[serde(skip)]
+    pub path: String,
     /// Where the backup is.
     pub url: String,
     /// As [`Backup::token`](crate::Backup::token).
@@ -59,8 +64,13 @@ impl Access {
     }
 }
 
-pub(crate) fn report_path(url: &str) -> String {
-    format!("{REPORTS}/{:016x}.json", xxh3_64(url.as_bytes()))
+impl Backup {
+    /// Where its follower writes its report, and where earlier releases did. It is named by the token,
+    /// as two servers can have a backup at the same URL.
+    pub(crate) fn report_paths(&self) -> [String; 2] {
+        let by_url = xxh3_64(self.url().as_bytes());
+        [self.token().unwrap_or(by_url), by_url].map(|name| format!("{REPORTS}/{name:016x}.json"))
+    }
 }
 
 fn cloud_of(url: &str) -> Option<&str> {
@@ -68,9 +78,12 @@ fn cloud_of(url: &str) -> Option<&str> {
 }
 
 impl Report {
-    /// Where it lies in the ledger's store.
-    pub fn path(&self) -> String {
-        report_path(&self.url)
+    /// Backups of the earliest releases have no token.
+    pub(crate) fn is_of(&self, backup: &Backup) -> bool {
+        match self.token {
+            Some(token) => backup.token() == Some(token),
+            None => self.url == backup.url(),
+        }
     }
 
     /// How a node whose `own` store is this one can try to read the backup, if that is known. Its keys
@@ -121,9 +134,9 @@ impl Report {
     pub async fn read(store: &CheckpointStore, paths: &[String]) -> Result<Vec<Report>> {
         let mut reports = Vec::new();
         for path in paths {
-            match store.files().read(path).await {
+            match store.files().read::<Report>(path).await {
                 Err(error) if error.is_damage() => {}
-                report => reports.push(report?),
+                report => reports.push(Report { path: path.clone(), ..report? }),
             }
         }
         Ok(reports)

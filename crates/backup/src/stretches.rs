@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
+use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
 use crate::log::log_folder;
 use crate::points::PointName;
-use crate::report::report_path;
 use crate::{Backup, Damage, Report, of_backup};
 
 const STRETCHES: &str = "stretches";
@@ -45,12 +45,16 @@ pub(crate) struct Reach {
     /// An epoch that the report in the ledger's store has reached.
     #[serde(default)]
     pub reported: Epoch,
+    /// The ledger's [settings](crate::settings), once a follower has read them.
+    #[serde(default)]
+    pub settings: Option<LedgerSettings>,
 }
 
 impl Reach {
     pub fn at(cursor: Cursor) -> Reach {
         let current_to_ms = cursor.time_ms;
-        Reach { cursor, current_to_ms, point: None, is_disputed: false, reported: Epoch(0) }
+        let (point, is_disputed, reported, settings) = Default::default();
+        Reach { cursor, current_to_ms, point, is_disputed, reported, settings }
     }
 }
 
@@ -109,8 +113,8 @@ impl Backup {
     /// Whether it ends before the epoch that its follower has reported to the ledger in `store`. It is
     /// then an older copy of the backup that was here.
     pub async fn has_gone_back(&self, store: &CheckpointStore) -> Result<bool> {
-        let reports = Report::read(store, &[report_path(self.url())]).await?;
-        let Some(report) = reports.iter().find(|report| report.token == self.token()) else {
+        let reports = Report::read(store, &self.report_paths()).await?;
+        let Some(report) = reports.iter().find(|report| report.is_of(self)) else {
             return Ok(false);
         };
         let mut numbers = BTreeSet::from_iter(self.stretches().await?);

@@ -7,11 +7,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::DataFile;
 use ledgerline_checkpoints::topics::FollowedLinks;
-use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Build, Epoch};
+use serde::de::IgnoredAny;
 
+use crate::follow::keep::KEEP;
 use crate::log::chunk_path;
 use crate::points::{INDEXES_AT_ONCE, PointName, documents_paths};
+use crate::settings::SETTINGS;
+use crate::standing::STANDING;
 use crate::stretches::{Reach, reach_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
@@ -79,9 +82,14 @@ impl Check<'_> {
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
             let point = self.note(backup.point(newest).await)?;
-            if point.as_ref().is_some_and(|point| point.has_settings) {
-                let settings = backup.files.read::<LedgerSettings>(crate::SETTINGS).await;
-                self.note(settings.map_err(Into::into))?;
+            let mut documents = Vec::new();
+            if let Some(point) = &point {
+                documents.extend(point.has_settings.then_some(SETTINGS));
+                documents
+                    .extend(point.has_standing.then_some([STANDING, KEEP]).into_iter().flatten());
+            }
+            for path in documents {
+                self.note(backup.files.read::<IgnoredAny>(path).await.map_err(Into::into))?;
             }
             expected = point.map_or_else(Vec::new, |point| point.kept);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline::embedded::{EmbeddedLedger, Options};
 use ledgerline::reconfiguration::{Activation, activate_version};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Timers, Transaction};
-use ledgerline_backup::{Backup, Moment, Settings};
+use ledgerline_backup::{Backup, Keep, Moment, Settings};
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::Epoch;
 use ledgerline_runtime::backup::follow;
@@ -116,7 +116,8 @@ async fn back_up(
 ) -> Vec<Epoch> {
     let (location, mut epochs) = (backup_in(site), Vec::new());
     let route = async |moment| Backup::open(&location).await.ok()?.route_to(moment).await.ok();
-    let settings = Settings { keep: PATIENCE * 100, archive_for: Duration::ZERO, archive_bytes: 0 };
+    let settings =
+        Settings { keep: Keep::Unchanged, archive_for: Duration::ZERO, archive_bytes: 0 };
     let until_done = async {
         eventually(async || route(Moment::Latest).await).await;
         epochs = work().await;

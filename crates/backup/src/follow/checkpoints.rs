@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Ending, RETRY_AFTER, Session};
 use crate::points::{INDEXES, PointDocument, PointName, index_path};
 use crate::retention::{self, DATA};
-use crate::stretches::Reach;
 use crate::{Damage, FILES_AT_ONCE, now_ms};
 
 /// A busy ledger has a checkpoint every few seconds. A replay of this long costs a restore little.
@@ -36,6 +35,8 @@ struct Copier<'a> {
     documents: Option<((u32, u64), u64)>,
     swept_at: Option<Instant>,
     ages: ledgerline_checkpoints::Ages,
+    /// What the backup kept when the last checkpoint came.
+    keep: Duration,
 }
 
 /// Returns only if another follower has begun a later stretch.
@@ -43,14 +44,10 @@ pub(super) async fn copy(
     session: &Session,
     mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
 ) -> Ending {
-    // A checkpoint of another history must not join the epochs that the stretch has.
-    let Reach { cursor, point, .. } = session.reach.borrow().clone();
-    if cursor != session.start || point.is_some() {
-        session.confirmed.cancelled().await;
-    }
-    let (held, indexes, documents, swept_at, ages) = Default::default();
+    session.until_trusted().await;
+    let (held, indexes, documents, swept_at, ages, keep) = Default::default();
     let (mut copier, mut failures) =
-        (Copier { session, held, indexes, documents, swept_at, ages }, 0);
+        (Copier { session, held, indexes, documents, swept_at, ages, keep }, 0);
     loop {
         let (newest, began) = (checkpoints.borrow_and_update().clone(), Instant::now());
         if let Some(manifest) = newest {
@@ -68,7 +65,7 @@ pub(super) async fn copy(
                 }
             }
             copier.sweep().await;
-            sleep_until(began + POINT_INTERVAL.min(session.follower.settings.keep / 4)).await;
+            sleep_until(began + POINT_INTERVAL.min(copier.keep / 4)).await;
         }
         _ = checkpoints.changed().await;
     }
@@ -77,6 +74,7 @@ pub(super) async fn copy(
 impl Copier<'_> {
     /// As [`Self::add`], after the earlier checkpoints from which a new build has started.
     async fn add_up_to(&mut self, newest: Manifest) -> Result<bool> {
+        self.keep = self.session.follower.settle_keep().await?;
         let store = &self.session.follower.store;
         let copied = self.session.reach.borrow().point.map(|point| point.epoch);
         let mut handovers = store.handovers().await?;
@@ -151,9 +149,10 @@ impl Copier<'_> {
 
         points.push(name);
         // One clock that is far ahead must not empty the backup.
-        let keep = follower.settings.keep;
+        let keep = self.keep;
         let (aged, ages) = self.ages.count(counted, epoch, keep);
-        let has_settings = follower.copy_settings().await?;
+        let (has_settings, ()) =
+            tokio::try_join!(self.session.copy_settings(), follower.note_standing())?;
         let mut kept = retention::kept(&points, (now_ms().min(time_ms), aged), keep);
         points.retain(|point| !kept.contains(point));
         kept.pop();
@@ -164,6 +163,7 @@ impl Copier<'_> {
             kept,
             ages,
             has_settings,
+            has_standing: true,
         });
         follower.totals.lock().checkpoints.add(document.len());
         follower.clearance().await;
@@ -253,7 +253,7 @@ impl Copier<'_> {
 
     async fn sweep(&mut self) {
         let follower = &self.session.follower;
-        let interval = LONGEST_SWEEP_INTERVAL.min(follower.settings.keep / 2);
+        let interval = LONGEST_SWEEP_INTERVAL.min(self.keep / 2);
         if self.swept_at.is_some_and(|at| at.elapsed() < interval) {
             return;
         }

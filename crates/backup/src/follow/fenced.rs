@@ -1,8 +1,10 @@
 //! A follower's side of the [fence](crate::Fence).
 
+use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Follower, NOTE_EVERY};
+use crate::Replaced;
 use crate::fence::{Absent, CLEARANCE};
 
 impl Follower {
@@ -10,6 +12,18 @@ impl Follower {
     pub(super) async fn clearance(&self) {
         let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < CLEARANCE);
         _ = self.unfenced_at.subscribe().wait_for(is_recent).await;
+    }
+
+    /// What goes into an older copy is not in the backup, so the ledger must not be told of it.
+    pub(super) async fn check_is_no_copy(&self) -> Result<()> {
+        let is_copy = self.backup.lacks_last_renewal(&self.store).await?;
+        ensure!(!is_copy, Absent(self.backup.url().into()));
+        Ok(())
+    }
+
+    pub(super) async fn halt_the_ledger(&self) -> Result<()> {
+        let [report, _] = self.backup.report_paths();
+        Replaced::new(&self.store, self.backup.url(), &report).halt(&self.store).await
     }
 
     pub(super) async fn until_fenced(&self) {

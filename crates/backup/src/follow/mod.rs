@@ -8,15 +8,18 @@ mod assembler;
 mod checkpoints;
 mod epochs;
 mod fenced;
+pub(crate) mod keep;
 mod mending;
 mod published;
 mod resume;
 mod settings;
+mod standing;
 mod totals;
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -31,11 +34,13 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::keep::Keep;
 pub use self::totals::Totals;
 use crate::chunk::Cursor;
+use crate::fence::Absent;
 use crate::points::documents_paths;
 use crate::stretches::{Reach, reach_path};
-use crate::{Access, Backup, LogSource, Replaced, Report, SPARE_ROOT, now_ms};
+use crate::{Access, Backup, LogSource, Report, SPARE_ROOT, now_ms};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -51,7 +56,7 @@ const NO_POINT: &str = "its first checkpoint is still being copied";
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// For how long every moment stays restorable.
-    pub keep: Duration,
+    pub keep: Keep,
     /// As [`Report::archive_seconds`].
     pub archive_for: Duration,
     /// As [`Report::archive_bytes`].
@@ -69,6 +74,7 @@ pub struct Follower {
     publishes: bool,
     totals: Mutex<Totals>,
     has_reported: CancellationToken,
+    has_settled_keep: AtomicBool,
     /// When the last look began that found no fence.
     unfenced_at: watch::Sender<Option<Instant>>,
     /// Told when the location does not show the backup, so that the last writes may have gone astray.
@@ -108,6 +114,8 @@ struct Session {
     problem: Mutex<Option<String>>,
     /// Cancelled once the ledger's order log was seen to go on from the backup's end.
     confirmed: CancellationToken,
+    /// Whether the stretch held nothing when the session began.
+    began_empty: bool,
 }
 
 impl Follower {
@@ -131,6 +139,7 @@ impl Follower {
             publishes,
             totals,
             has_reported,
+            has_settled_keep: AtomicBool::new(false),
             unfenced_at,
             found_absent: Notify::new(),
             objection: Mutex::default(),
@@ -148,7 +157,7 @@ impl Follower {
         let mut work = pin!(async {
             tokio::select! {
                 ended = self.work(&stopping) => ended,
-                () = self.until_fenced() => Replaced::new(&self.store, self.backup.url()).halt(&self.store).await,
+                () = self.until_fenced() => self.halt_the_ledger().await,
             }
         });
         tokio::select! {
@@ -263,7 +272,9 @@ impl Follower {
         }
         offsets.sort();
         let problem = self.objection.lock().clone().or(problem);
+        let [path, former_path] = self.backup.report_paths();
         let report = Report {
+            path,
             url: self.backup.url().into(),
             token: self.backup.token(),
             access: Some(self.access.clone()),
@@ -278,7 +289,15 @@ impl Follower {
         };
         // The ledger must go on archiving whatever lies beyond a fence.
         self.clearance().await;
-        self.store.files().put(&report.path(), Files::encode(&report)).await?;
+        self.store.files().put(&report.path, Files::encode(&report)).await?;
+        if !self.has_reported.is_cancelled() && former_path != report.path {
+            let mut former = Report::read(&self.store, &[former_path]).await?;
+            former.retain(|former| former.is_of(&self.backup));
+            self.store
+                .files()
+                .delete(former.into_iter().map(|former| former.path).collect())
+                .await?;
+        }
         self.has_reported.cancel();
         Ok(())
     }
@@ -297,7 +316,8 @@ impl Session {
         let epochs = tokio::spawn(async move { epochs::copy(&session, seen).await });
         tokio::select! {
             ending = AbortOnDropHandle::new(epochs) => ending?,
-            never = self.follower.keep_settings(checkpoints.clone()) => match never {},
+            never = self.keep_settings(checkpoints.clone()) => match never {},
+            never = self.keep_standing() => match never {},
             never = self.follower.note_published_end(checkpoints.clone()) => match never {},
             ending = checkpoints::copy(self, checkpoints) => Ok(ending),
             never = self.watch_checkpoints(newest) => match never {},
@@ -316,6 +336,13 @@ impl Session {
         self.reach.subscribe().wait_for(is_current).await?;
         _ = tokio::join!(self.note_reach(), self.report());
         Ok(())
+    }
+
+    /// Nothing of a ledger with another history may join, or replace, what the stretch has.
+    async fn until_trusted(&self) {
+        if !self.began_empty {
+            self.confirmed.cancelled().await;
+        }
     }
 
     fn confirm(&self) {
@@ -376,6 +403,12 @@ impl Session {
     async fn report(&self) -> Result<()> {
         let (reach, problem) = (self.reach.borrow().clone(), self.problem.lock().clone());
         let epoch = reach.cursor.epoch();
+        if let Err(error) = self.follower.check_is_no_copy().await {
+            if error.is::<Absent>() {
+                self.follower.found_absent.notify_waiters();
+            }
+            return Err(error);
+        }
         self.follower.report(reach, problem).await?;
         // That is no progress, so it wakes nobody.
         self.reach.send_if_modified(|reach| {

@@ -10,17 +10,14 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{Follower, NOTE_EVERY};
-use crate::{Backup, of_backup};
+use crate::Backup;
 
 const ALL_PUBLISHED: &str = "all-published.json";
 
 impl Backup {
     /// Whether its ledger ended at this epoch, and an outside Kafka then held all its results and outputs.
     pub async fn was_all_published_at(&self, epoch: Epoch) -> Result<bool> {
-        match self.files.find(ALL_PUBLISHED).await {
-            Err(error) if error.is_damage() => Ok(false),
-            found => Ok(found.map_err(of_backup)? == Some(epoch)),
-        }
+        Ok(self.find_whole(ALL_PUBLISHED).await? == Some(epoch))
     }
 }
 

@@ -13,7 +13,6 @@ use ledgerline_checkpoints::{Files, Manifest};
 
 use super::{Break, Cause, Follower, Session};
 use crate::chunk::Cursor;
-use crate::report::report_path;
 use crate::stretches::{Reach, Stretch, reach_path, stretch_path};
 use crate::{Damage, Report, millis, now_ms, shown};
 
@@ -21,6 +20,8 @@ impl Follower {
     /// Goes on where the backup ends, or else begins a stretch at the ledger's newest checkpoint.
     pub(super) async fn resume(self: &Arc<Self>, broken: Option<&Break>) -> Result<Arc<Session>> {
         self.clearance().await;
+        self.check_is_no_copy().await?;
+        self.settle_keep().await?;
         let (stretches, points) = tokio::try_join!(self.backup.stretches(), self.backup.points())?;
         let last = points.last().copied();
         let Some(newest) = stretches.last().copied().max(last.map(|point| point.stretch)) else {
@@ -96,10 +97,16 @@ impl Follower {
 
     /// Whether the ledger's store lacks a report that it has had.
     async fn is_forgotten(&self, reach: &Reach) -> Result<bool> {
-        match self.store.files().find::<Report>(&report_path(self.backup.url())).await {
-            Err(error) if error.is_damage() => Ok(false),
-            found => Ok(found?.is_none_or(|report| report.epoch < reach.reported)),
+        for path in self.backup.report_paths() {
+            match self.store.files().find::<Report>(&path).await {
+                Err(error) if error.is_damage() => return Ok(false),
+                Ok(Some(report)) if report.is_of(&self.backup) => {
+                    return Ok(report.epoch < reach.reported);
+                }
+                found => _ = found?,
+            }
         }
+        Ok(true)
     }
 
     /// A later stretch outranks an earlier one in a restore. So this refuses to begin one on a log that
@@ -172,6 +179,7 @@ impl Follower {
         Ok(Arc::new(Session {
             follower: self.clone(),
             stretch: stretch.number,
+            began_empty: reach.cursor == stretch.start && reach.point.is_none(),
             start: stretch.start,
             reach: tokio::sync::watch::Sender::new(reach),
             problem: Default::default(),

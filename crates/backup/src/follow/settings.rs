@@ -1,4 +1,4 @@
-//! Copying the ledger's settings, so that a restored ledger keeps all that the original would have.
+//! Copying the ledger's [settings](crate::settings).
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -8,14 +8,15 @@ use ledgerline_checkpoints::Files;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Follower;
-use crate::SETTINGS;
+use super::Session;
+use crate::settings::SETTINGS;
 
 const IDLE_POLL: Duration = Duration::from_secs(10);
 
-impl Follower {
+impl Session {
     /// Looks at them with each of the ledger's checkpoints, and now and then while it is idle.
     pub(super) async fn keep_settings<T>(&self, mut checkpoints: watch::Receiver<T>) -> Infallible {
+        self.until_trusted().await;
         loop {
             if let Err(error) = self.copy_settings().await {
                 tracing::warn!("cannot copy the ledger's settings: {error:#}");
@@ -24,13 +25,22 @@ impl Follower {
         }
     }
 
-    /// Returns whether the ledger has any.
+    /// Returns whether the backup has any now.
     pub(super) async fn copy_settings(&self) -> Result<bool> {
-        let Some(record) = self.store.settings().await? else { return Ok(false) };
-        if self.backup.settings().await?.as_ref() != Some(&record.current) {
-            self.clearance().await;
-            self.backup.files.put(SETTINGS, Files::encode(&record.current)).await?;
+        let (follower, backup) = (&self.follower, &self.follower.backup);
+        let settings = match follower.store.settings().await? {
+            Some(record) if !record.is_provisional => Some(record.current),
+            // A ledger that has lost its record may know less than its backup.
+            record => backup.surviving_settings().await?.or(record.map(|record| record.current)),
+        };
+        let Some(settings) = settings else { return Ok(false) };
+        if backup.find_whole(SETTINGS).await?.as_ref() != Some(&settings) {
+            follower.clearance().await;
+            backup.files.put(SETTINGS, Files::encode(&settings)).await?;
         }
+        self.reach.send_if_modified(|reach| {
+            reach.settings.replace(settings.clone()).as_ref() != Some(&settings)
+        });
         Ok(true)
     }
 }

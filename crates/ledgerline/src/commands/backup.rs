@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_backup::{Backup, Findings, Moment, Settings, Span, note_other_backups};
+use ledgerline_backup::{Backup, Findings, Keep, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
@@ -32,9 +32,13 @@ pub enum BackupCommand {
         /// section describes one.
         #[arg(long, value_name = "URL")]
         to: String,
-        /// For how long every moment stays restorable, as a number and one of s, m, h and d.
-        #[arg(long, value_name = "TIME", default_value = "35d", value_parser = duration)]
-        keep: Duration,
+        /// For how long every moment stays restorable, as a number and one of s, m, h and d. The backup
+        /// records it, and a shorter time needs --accept-data-loss [default: as recorded, or 35d]
+        #[arg(long, value_name = "TIME", value_parser = duration)]
+        keep: Option<Duration>,
+        /// Shortens the recorded time to --keep, which deletes the older moments. Give it for one start only.
+        #[arg(long, requires = "keep")]
+        accept_data_loss: bool,
         /// For how long the ledger saves its order log in its own store while no follower copies it.
         #[arg(long, value_name = "TIME", default_value = "12h", value_parser = duration)]
         archive_for: Duration,
@@ -77,6 +81,15 @@ pub enum BackupCommand {
         #[arg(long, conflicts_with = "from")]
         backup_lost: bool,
     },
+    /// Gives a backup that has lost its ledger's settings those of a file, so that it can be restored.
+    ReplaceSettings {
+        /// A configuration file with the original's retention and idempotency window.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The backup, as `backup follow --to` names it.
+        #[arg(long, value_name = "URL")]
+        from: String,
+    },
     /// Says at which epoch and offsets a restored ledger took over.
     Positions {
         /// The restored ledger's configuration file.
@@ -112,12 +125,25 @@ pub struct Named {
 impl BackupCommand {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
-            Self::Follow { config, to, keep, archive_for, archive_mib, lease } => {
+            Self::Follow {
+                config,
+                to,
+                keep,
+                accept_data_loss,
+                archive_for,
+                archive_mib,
+                lease,
+            } => {
                 ensure!(
                     lease.is_none_or(|it| it >= SHORTEST_LEASE),
                     "--lease must be at least 10s"
                 );
-                ensure!(!keep.is_zero(), "--keep must be at least 1s");
+                ensure!(keep != Some(Duration::ZERO), "--keep must be at least 1s");
+                let keep = match keep {
+                    None => Keep::Unchanged,
+                    Some(time) if accept_data_loss => Keep::Exactly(time),
+                    Some(time) => Keep::AtLeast(time),
+                };
                 let config = Config::load(&config)?;
                 let is_bucket = config.checkpoints.url.contains("://");
                 let usual =
@@ -128,13 +154,18 @@ impl BackupCommand {
                 tokio::select! {
                     totals = follow(&config, &to, settings, shutdown_signal()) => println!("{}", totals?),
                     refused = grant_lease(&config, &to, lease) => match refused? {},
-                    failed = note_other_backups(&config.checkpoints, &to) => match failed? {},
                 }
                 Ok(())
             }
             Self::List(named) => {
                 let backup = named.open().await?;
                 print_spans(&backup, &backup.spans().await?);
+                if let Some(keep) = backup.keep().await? {
+                    println!("It keeps every moment for {} s.", keep.as_secs());
+                }
+                if backup.awaits_word().await? {
+                    println!("{}", failover::AWAITS_WORD);
+                }
                 if let Some(lease) = backup.lease().await? {
                     println!("Its ledger is bound by a lease of {} s.", lease.as_secs());
                 }
@@ -151,6 +182,13 @@ impl BackupCommand {
                 }
                 end_lease(&CheckpointStore::open(&own)?, backup.as_ref()).await?;
                 println!("The ledger has no lease any more. Leave --lease out of `backup follow`.");
+                Ok(())
+            }
+            Self::ReplaceSettings { config, from } => {
+                let config = Config::load(&config)?;
+                let backup = Backup::open(&location(&from, Some(&config.checkpoints))?).await?;
+                backup.replace_settings(&config.ledger_settings()).await?;
+                println!("A restore of {} now takes the settings of that file.", backup.url());
                 Ok(())
             }
             Self::Positions { config, json } => {

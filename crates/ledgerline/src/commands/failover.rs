@@ -21,7 +21,10 @@ const END_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What it takes to fence the backup of a ledger that has not ended.
+pub(super) const AWAITS_WORD: &str = "It is not known as its ledger's first backup, so a takeover needs \
+    `backup fence --no-other-takeover`.";
+
+/// What an operator confirms, where the backup cannot tell.
 #[derive(Debug, clap::Args)]
 pub struct Consent {
     /// Fails over from a ledger that has not ended. Its last acknowledged events may be lost.
@@ -31,6 +34,10 @@ pub struct Consent {
     /// must have a lease, which this command then waits out.
     #[arg(long)]
     old_ledger_stopped: bool,
+    /// Confirms that no ledger has taken over from another backup of the same ledger, or ever will. Only
+    /// its first backup can do without this, and only if the others can be read.
+    #[arg(long)]
+    no_other_takeover: bool,
 }
 
 pub(super) async fn fence(
@@ -59,6 +66,9 @@ pub(super) async fn fence(
         }
         backup.raise_fence(lease).await?;
     }
+    if consent.no_other_takeover {
+        backup.note_no_other_takeover().await?;
+    }
     let fence = backup.fence().expect("it was raised");
     println!("{} is fenced for good, after epoch {}.", backup.url(), fence.epoch());
     match has_ended {
@@ -66,6 +76,9 @@ pub(super) async fn fence(
         false => {
             println!("It may lack what its ledger answered after {}.", shown(fence.current_to_ms()))
         }
+    }
+    if backup.awaits_word().await? {
+        println!("{AWAITS_WORD}");
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ pub(crate) struct FenceWatch<'a> {
     ledger: u64,
     store: &'a CheckpointStore,
     own: &'a CheckpointsConfig,
-    /// The backups that have answered, by URL.
+    /// The backups that have answered, by the paths of their reports.
     opened: Mutex<BTreeMap<String, Files>>,
 }
 
@@ -76,7 +76,7 @@ impl<'a> FenceWatch<'a> {
 
     async fn find_fence(&self, report: &Report) -> Result<Replaced, ()> {
         match self.is_fenced(report).await {
-            Ok(true) => return Ok(Replaced::new(self.store, &report.url)),
+            Ok(true) => return Ok(Replaced::new(self.store, &report.url, &report.path)),
             Ok(false) => {}
             Err(error) => tracing::debug!("cannot look for a fence in {}: {error:#}", report.url),
         }
@@ -84,13 +84,13 @@ impl<'a> FenceWatch<'a> {
     }
 
     async fn is_fenced(&self, report: &Report) -> Result<bool> {
-        let opened = self.opened.lock().remove(&report.url);
+        let opened = self.opened.lock().remove(&report.path);
         let files = match opened {
             Some(files) => files,
             None => report.open(self.own).await?,
         };
         let is_fenced = shows_fence(&files, self.ledger).await?;
-        self.opened.lock().insert(report.url.clone(), files);
+        self.opened.lock().insert(report.path.clone(), files);
         Ok(is_fenced)
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use ledgerline_backup::Backup;
+use ledgerline_backup::{Backup, RENEWAL};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
 use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
@@ -32,7 +32,6 @@ use super::stopwatch::Stopwatch;
 use crate::status::{Status, addressed_to};
 
 const TERMS: &str = "backups/lease.json";
-const RENEWAL: &str = "backups/renewal.json";
 const ENDED: &str = "backups/lease-ended.json";
 pub(super) const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// A dead node delays the others' renewals by this much.
@@ -56,7 +55,9 @@ impl Terms {
     /// Whether a fence of this backup would rely on these terms.
     async fn are_of(&self, backup: &Backup, store: &CheckpointStore) -> Result<bool> {
         // A copy that was made file by file has the token too, but would never show the original's fence.
-        if backup.fence().is_none() && backup.has_gone_back(store).await? {
+        if backup.fence().is_none()
+            && (backup.has_gone_back(store).await? || backup.lacks_last_renewal(store).await?)
+        {
             return Ok(false);
         }
         Ok(match *self == Terms::lost() {
@@ -70,6 +71,9 @@ impl Terms {
 struct Renewal {
     terms: Terms,
     requests: Vec<LeaseRequest>,
+    /// As [`Backup::witness_renewal`] has given it.
+    #[serde(default)]
+    number: u64,
 }
 
 /// A node's request to have its lease renewed.
@@ -317,8 +321,11 @@ async fn renew(
     ensure!(!backup.is_fence_begun().await?, "the backup is fenced");
     let requests = Vec::from_iter(answers.iter().flatten().copied());
     ensure!(!requests.is_empty(), "no node has asked for it at its HTTP address yet");
+    let number = backup.witness_renewal(store).await?;
+    let number = number.ok_or_else(|| NotTheGrantor(backup.url().into()))?;
     let are_all_bound = requests.len() == answers.len();
-    store.files().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
+    let renewal = Renewal { terms: terms.clone(), requests, number };
+    store.files().put(RENEWAL, Files::encode(&renewal)).await?;
     if !*is_recorded && are_all_bound {
         store.note_lease().await?;
         backup.record_lease(Duration::from_secs(terms.seconds)).await?;

@@ -132,7 +132,7 @@ impl Backups {
         let reports = Report::read(store, paths).await?;
         let mut seen = self.seen.lock();
         let see = |report: Report| {
-            let before = seen.iter().flatten().find(|before| before.report.url == report.url);
+            let before = seen.iter().flatten().find(|before| before.report.path == report.path);
             let same = before.filter(|before| before.report == report);
             let since = same.map_or_else(Instant::now, |before| before.since);
             // A report that has changed is fresh, whatever the two machines' clocks say.
@@ -141,7 +141,7 @@ impl Backups {
                 _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
             };
             let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
-            Seen { object: store.files().locate(&report.path()), report, live_until, since }
+            Seen { object: store.files().locate(&report.path), report, live_until, since }
         };
         *seen = Some(reports.into_iter().map(see).collect());
         Ok(())

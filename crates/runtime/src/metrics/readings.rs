@@ -133,8 +133,9 @@ fn add_outputs(status: &Status, registry: &mut Registry) {
 fn add_backups(status: &Status, registry: &mut Registry) {
     let lags = Gauges::default();
     for backup in &status.backups {
-        lags.get_or_create(&vec![("backup", label(&backup.url))])
-            .set(backup.lag_ms as f64 / 1000.0);
+        // Backups on two servers can have one URL.
+        let lag = lags.get_or_create(&vec![("backup", label(&backup.url))]);
+        lag.set(lag.get().max(backup.lag_ms as f64 / 1000.0));
     }
     registry.register(
         "backup_lag_seconds",

@@ -82,7 +82,11 @@ async fn a_follower_gives_up_no_receipt_because_its_reader_is_silent() {
     let url = folder.path().join("backup").to_str().unwrap().into();
     let location = CheckpointsConfig { url, ..CheckpointsConfig::default() };
     let day = Duration::from_secs(24 * 3600);
-    let settings = Settings { keep: day, archive_for: day, archive_bytes: 1 << 30 };
+    let settings = Settings {
+        keep: ledgerline_backup::Keep::Unchanged,
+        archive_for: day,
+        archive_bytes: 1 << 30,
+    };
     let follower =
         Follower::new((ledger.checkpoint_store.clone(), log.clone()), &location, settings)
             .await

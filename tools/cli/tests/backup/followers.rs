@@ -233,6 +233,31 @@ fn a_backup_keeps_every_moment_of_its_stated_time_and_drops_what_is_older() {
 }
 
 #[test]
+fn a_shorter_keep_deletes_moments_only_if_their_loss_is_accepted() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
+    known_follower(&site, &traffic, "--to backup --keep 400d").stop();
+    let points = || files_in(&site.path("backup/points"));
+    let (oldest, save) =
+        (points().remove(0), || (traffic.send(&url, 1), traffic.checkpoint(&url)).1);
+    // Each follower copies a checkpoint at once, and then ages the points for over a second.
+    for flags in ["--keep 1s", ""] {
+        let _follower = site.start_follower("old", &format!("--to backup {flags}"));
+        let (began, count) = (std::time::Instant::now(), points().len());
+        eventually("it goes on copying", || {
+            save();
+            assert!(oldest.exists(), "a moment was deleted");
+            (began.elapsed().as_secs() >= 3 && points().len() > count + 1).then_some(())
+        });
+        assert_holds(&site.succeeds("backup list --from backup"), "for 34560000 s");
+    }
+    assert_holds(&site.read("follower.log"), "a shorter --keep has no effect");
+
+    let _follower = site.start_follower("old", "--to backup --keep 1s --accept-data-loss");
+    eventually("the oldest point goes", || Some(save()).filter(|_| !oldest.exists()));
+}
+
+#[test]
 fn a_follower_that_was_away_gets_the_checkpoint_from_which_a_new_build_started() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let ledger = site.serve("old", "--from tables");

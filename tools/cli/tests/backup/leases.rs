@@ -93,6 +93,46 @@ fn a_location_that_does_not_show_the_backup_renews_no_lease() {
 }
 
 #[test]
+fn an_older_copy_that_is_mounted_under_a_running_follower_renews_no_lease() {
+    let (site, traffic, config) = (Site::new(), Traffic::new(), "old/ledgerline.toml");
+    let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
+    let follower = leasing_follower(&site, config);
+    await_lease(&site);
+    follower.signal(Signal::STOP);
+    site.copy("backup", "older");
+    follower.signal(Signal::CONT);
+    site.await_epoch("backup", traffic.send(&url, 3));
+    let renewal = || site.read("old/checkpoints/backups/renewal.json");
+    let await_renewal = || {
+        let before = renewal();
+        eventually("the lease is renewed", || (renewal() != before).then_some(()));
+    };
+    (0..2).for_each(|_| await_renewal());
+
+    follower.signal(Signal::STOP);
+    site.rename("backup", "original");
+    site.rename("older", "backup");
+    follower.signal(Signal::CONT);
+    let mut renewals = std::collections::BTreeSet::new();
+    eventually("the lease lapses", || {
+        renewals.insert(renewal());
+        assert!(renewals.len() <= 2, "the copy renews the lease");
+        traffic.get(&format!("{url}/v1/status")).find(NO_LEASE)
+    });
+    // The follower has written to the copy meanwhile, which must not make it pass for the backup.
+    drop(follower);
+    fs::remove_file(site.path("follower.log")).unwrap();
+    let follower = leasing_follower(&site, config);
+    eventually("it objects", || site.read("follower.log").find("does not show the backup"));
+
+    drop(follower);
+    site.rename("backup", "older");
+    site.rename("original", "backup");
+    let _follower = leasing_follower(&site, config);
+    await_renewal();
+}
+
+#[test]
 fn an_idle_ledger_whose_lease_has_lapsed_does_not_say_that_an_output_has_no_more_records() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let _ledger = site.serve("old", "--from tables --change-feed wallets");

@@ -86,7 +86,9 @@ fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_wit
     site.serve("fresh", &format!("--from export {FLAG}")).stop();
 
     let _follower = site.follow("old", "backup");
-    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    eventually("the backup is fenced", || {
+        site.run("backup fence --from backup --no-other-takeover").ok()
+    });
     let _moved = site.serve("moved", "--from-backup backup");
     assert_eq!(consume(&native_brokers(&site, "moved"), RESULTS, 3)[2].0, 2);
 }
@@ -157,7 +159,9 @@ fn a_move_from_kafka_needs_the_flag_unless_all_was_published_and_its_offsets_go_
     assert_eq!(json(&consume(&brokers, RESULTS, 2)[1].1)["offset"], 2);
 
     site.succeeds(&format!("{END} {FLAG}"));
-    eventually("the backup is fenced", || site.run("backup fence --from early").ok());
+    eventually("the backup is fenced", || {
+        site.run("backup fence --from early --no-other-takeover").ok()
+    });
     drop(early);
     site.refuses_to_serve("hasty", "--from-backup early", FLAG);
     site.serve("hasty", &format!("--from-backup early {FLAG}")).stop();

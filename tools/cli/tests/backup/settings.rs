@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crate::inheritance::write_file;
-use crate::site::{Site, assert_holds, eventually, files_in};
+use crate::site::{FENCE, Site, assert_holds, eventually, files_in};
 use crate::traffic::{Traffic, event};
 
 const LONG: &str = "[topics]\nretention_seconds = 31536000\n[tuning]\nidempotency_window_s = 3600";
@@ -39,6 +39,53 @@ fn records_outlast_an_outdated_file_and_a_restore_and_go_only_on_command() {
     site.refuses("settings apply --config old/ledgerline.toml", "lose all records older than 1 s");
     site.succeeds("settings apply --config old/ledgerline.toml --accept-data-loss");
     eventually("the records go", || Some(work()).filter(|_| !first_segment.exists()));
+}
+
+#[test]
+fn a_restore_has_the_ledgers_settings_or_is_refused() {
+    let site = Site::new();
+    write_file(&site, "old", LONG);
+    let old = site.serve("old", "--from tables");
+    site.follow("old", "backup").stop();
+    drop(old);
+    let restore = |name: &str, flags: &str| {
+        write_file(&site, name, SHORT);
+        site.serve(name, flags).stop();
+        let shown = site.succeeds(&format!("settings show --config {name}/ledgerline.toml"));
+        assert_holds(&shown, "retention_seconds: 31536000");
+    };
+    site.copy("backup", "ruin");
+    site.lose("backup", "settings.json");
+    site.succeeds(FENCE);
+    site.lose("backup", "reach/000000.json");
+    restore("heir", "--from-backup backup");
+    let replace = "backup replace-settings --config old/ledgerline.toml --from";
+    site.refuses(&format!("{replace} backup"), "and they stay");
+
+    site.lose("ruin", "settings.json");
+    site.lose("ruin", "reach/000000.json");
+    let origin = "--from-backup ruin --epoch 0";
+    site.refuses_to_serve("copy", origin, "has lost its ledger's settings");
+    site.succeeds(&format!("{replace} ruin"));
+    restore("copy", origin);
+}
+
+#[test]
+fn a_ledger_that_has_gone_back_does_not_replace_the_settings_in_its_backup() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", SHORT);
+    site.serve("old", "--from tables").stop();
+    site.copy("old", "snapshot");
+    write_file(&site, "old", LONG);
+    site.succeeds("settings apply --config old/ledgerline.toml");
+    let running = (site.serve("old", ""), site.follow("old", "backup"));
+    site.await_epoch("backup", traffic.send(&site.url("old"), 3));
+    drop(running);
+
+    let running = (site.serve("snapshot", ""), site.follow("snapshot", "backup"));
+    eventually("it objects", || site.read("follower.log").find("has lost epochs that its backup"));
+    drop(running);
+    assert_holds(&site.read("backup/settings.json"), "31536000");
 }
 
 #[test]

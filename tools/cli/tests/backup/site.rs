@@ -110,6 +110,15 @@ impl Site {
         fs::rename(self.path(from), self.path(to)).unwrap();
     }
 
+    /// Deletes every copy of the files under `folder` whose paths end with `name`.
+    pub fn lose(&self, folder: &str, name: &str) {
+        let files = files_in(&self.path(folder));
+        files
+            .iter()
+            .filter(|file| file.ends_with(name))
+            .for_each(|file| fs::remove_file(file).unwrap());
+    }
+
     pub fn config(&self, ledger: &str) -> Config {
         Config::load(&self.path(ledger).join("ledgerline.toml")).unwrap()
     }

@@ -8,17 +8,19 @@ use ledgerline_kafka::{
 };
 
 use crate::repairs::back_up_a_checkpoint;
-use crate::site::{FENCE, SMALL, Site, assert_holds, eventually, json};
+use crate::site::{FENCE, SMALL, Site, assert_holds, eventually, files_in, json};
 use crate::traffic::{Traffic, event};
+
+const WORD: &str = "--no-other-takeover";
 
 /// The ledger has ended, and both `near` and `far` are fenced.
 fn site_with_two_backups() -> Site {
     let site = Site::new();
     let old = site.serve("old", "--from tables");
     let followers = ["near", "far"].map(|backup| site.follow("old", backup));
-    for backup in ["near", "far"] {
-        let list = site.path(backup).join("others.json");
-        eventually("each backup lists the other", || list.exists().then_some(()));
+    for (backup, other) in [("near", "/far\""), ("far", "/near\"")] {
+        let standing = || site.read(&format!("{backup}/standing.json"));
+        eventually("each backup lists the other", || standing().find(other));
     }
     site.succeeds("snapshot export --config old/ledgerline.toml --final");
     for backup in ["near", "far"] {
@@ -34,28 +36,65 @@ fn only_one_ledger_takes_over_from_two_backups_of_the_same_ledger() {
     let site = site_with_two_backups();
     let _first = site.serve("first", "--from-backup near");
     site.refuses_to_serve("second", "--from-backup far", "has already taken over");
+    site.succeeds(&format!("backup fence --from far {WORD}"));
+    site.refuses_to_serve("second", "--from-backup far", "has already taken over");
     assert!(!site.path("far/heir.json").exists());
     let epoch = *site.spans("far")[0].end();
     site.serve("copy", &format!("--from-backup far --epoch {epoch}")).stop();
 }
 
-/// An expected failure: see the known issues.
 #[test]
-#[should_panic(expected = "second serves")]
 fn a_takeover_from_a_backup_that_is_out_of_reach_prevents_a_second() {
-    let site = site_with_two_backups();
-    let _first = site.serve("first", "--from-backup near");
-    site.rename("near", "unmounted");
-    site.refuses_to_serve("second", "--from-backup far", "has already taken over");
+    for (used, other, flag) in [("near", "far", ""), ("far", "near", WORD)] {
+        let site = site_with_two_backups();
+        site.succeeds(&format!("backup fence --from {used} {flag}"));
+        let _first = site.serve("first", &format!("--from-backup {used}"));
+        site.rename(used, "unmounted");
+        site.refuses_to_serve("second", &format!("--from-backup {other}"), WORD);
+    }
 }
 
 #[test]
-fn a_takeover_needs_no_other_backup() {
+fn with_the_operators_word_a_takeover_needs_no_other_backup() {
     let site = site_with_two_backups();
     fs::remove_dir_all(site.path("near")).unwrap();
+    assert_holds(&site.succeeds("backup list --from far"), WORD);
+    site.succeeds(&format!("backup fence --from far {WORD}"));
     site.serve("new", "--from-backup far").stop();
-    assert_holds(&site.read("new.log"), "cannot see whether a ledger has taken over from");
+    assert_holds(&site.read("new.log"), "near cannot be read");
     assert!(!site.path("near").exists());
+}
+
+#[test]
+fn two_backups_at_one_url_are_told_apart() {
+    let site = Site::new();
+    let old = site.serve("old", "--from tables");
+    for server in ["on-one-server", "on-another"] {
+        site.follow("old", "backup").stop();
+        site.rename("backup", server);
+    }
+    drop(old);
+    assert_eq!(files_in(&site.path("old/checkpoints/backups/reports")).len(), 2);
+
+    site.rename("on-one-server", "backup");
+    site.succeeds(FENCE);
+    let _first = site.serve("first", "--from-backup backup");
+    site.rename("backup", "on-one-server");
+    site.rename("on-another", "backup");
+    site.succeeds(FENCE);
+    site.refuses_to_serve("second", "--from-backup backup", WORD);
+}
+
+#[test]
+fn a_backup_that_knows_of_no_other_as_those_of_earlier_releases_takes_the_operators_word() {
+    let site = Site::new();
+    drop((site.serve("old", "--from tables"), site.follow("old", "backup")));
+    site.lose("backup", "standing.json");
+    site.refuses("backup fence --from backup --accept-data-loss", "--old-ledger-stopped");
+    site.succeeds(FENCE);
+    site.refuses_to_serve("new", "--from-backup backup", WORD);
+    site.succeeds(&format!("{FENCE} {WORD}"));
+    site.serve("new", "--from-backup backup").stop();
 }
 
 #[test]

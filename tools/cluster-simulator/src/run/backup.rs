@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_backup::{Backup, Moment, Settings, Span};
+use ledgerline_backup::{Backup, Keep, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::Epoch;
@@ -138,7 +138,11 @@ impl World {
         let (scenario, disk) = (self.scenario, self.machines[0].disk());
         let keep =
             *self.followers.keep.get_or_insert(millis(self.dice.pick(&[8_000, 1 << 30, 1 << 30])));
-        let settings = Settings { keep, archive_for: millis(1 << 30), archive_bytes: 1 << 30 };
+        let settings = Settings {
+            keep: Keep::AtLeast(keep),
+            archive_for: millis(1 << 30),
+            archive_bytes: 1 << 30,
+        };
         let main = async move || {
             let config = scenario.config(scenario.shapes[0], 0, &disk);
             follow(&config, &location(scenario, BACKUP), settings, std::future::pending()).await

@@ -34,6 +34,10 @@ pub(crate) struct Cursor {
     /// How many losses of the order log operators had accepted when the epoch was copied, if known.
     #[serde(default)]
     pub losses: Option<u64>,
+    /// Whether the epoch has ended its configuration, and the next was still open while its indexes were
+    /// built. The lanes and the configuration are then those that have ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_indexes: bool,
 }
 
 impl Cursor {
@@ -50,6 +54,7 @@ impl Cursor {
             time_ms,
             verdicts: 0,
             losses: None,
+            awaits_indexes: false,
         }
     }
 

@@ -7,6 +7,7 @@
 //! backup.json   whose backup it is
 //! stretches/    where each unbroken stretch of the order log begins, and why
 //! log/          each stretch's epochs, in chunks
+//! reruns/       new receipts for epochs that ran again
 //! reach/        how far each stretch is known to go, and up to what time nothing else had happened
 //! points/       the checkpoints that a restore can start from
 //! indexes/      their parts' and layers' documents
@@ -38,6 +39,7 @@ mod moments;
 mod points;
 mod renewals;
 mod report;
+mod reruns;
 mod retention;
 mod settings;
 mod standing;

@@ -13,9 +13,11 @@ use futures::future::{BoxFuture, Shared};
 use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::chunk::{Chunk, MOST_EPOCHS};
+use crate::reruns::Reruns;
 use crate::{Backup, Damage, LoggedEpoch, of_backup};
 
 /// A folder holds the chunks of some minutes, so that no listing grows with the backup's age.
@@ -65,6 +67,7 @@ impl Backup {
             stretch,
             listings: Arc::default(),
             chunks: Arc::default(),
+            reruns: Arc::default(),
         }
     }
 }
@@ -79,12 +82,26 @@ pub struct LogReader {
     stretch: u32,
     listings: Arc<tokio::sync::Mutex<Listings>>,
     chunks: Arc<Mutex<BTreeMap<Epoch, Fetch>>>,
+    reruns: Arc<OnceCell<Reruns>>,
 }
 
 impl LogReader {
     /// One epoch. It fetches some of those after it too, up to `last`.
     pub async fn epoch(&self, epoch: Epoch, last: Epoch) -> Result<LoggedEpoch> {
-        Ok(self.chunk_with(epoch, last).await?.get(epoch).expect("the chunk holds it").clone())
+        let chunk = self.chunk_with(epoch, last).await?;
+        let mut logged = chunk.get(epoch).expect("the chunk holds it").clone();
+        self.reruns().await?.amend(epoch, &mut logged);
+        Ok(logged)
+    }
+
+    /// The bundle of documents that a replay up to this epoch needs.
+    pub(crate) async fn documents_of(&self, epoch: Epoch) -> Result<u64> {
+        let own = self.chunk_with(epoch, epoch).await?.head.documents;
+        Ok(self.reruns().await?.documents_of(epoch).unwrap_or(own))
+    }
+
+    pub(crate) async fn reruns(&self) -> Result<&Reruns> {
+        self.reruns.get_or_try_init(|| self.backup.reruns(self.stretch)).await
     }
 
     pub(crate) async fn chunk_with(&self, epoch: Epoch, last: Epoch) -> Result<Arc<Chunk>> {

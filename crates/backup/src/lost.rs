@@ -88,7 +88,14 @@ impl Backup {
         };
         let mut checkpoint = fence.after.checkpoint.clone();
         let saved = store.newest_manifest().await?.epoch();
+        // A ledger that is still building its indexes has had no later event.
+        if fence.after.awaits_indexes && store.awaits_indexes(fence.after.configuration).await? {
+            return Ok(());
+        }
         let mut judge = self.judge_after(fence, store).await?;
+        if fence.after.awaits_indexes {
+            judge.deal_lanes(store, fence.after.configuration, &mut checkpoint).await?;
+        }
         let (mut lanes, mut scratch) = (open(&checkpoint), Scratch::default());
         loop {
             let (epoch, mut batches) = (checkpoint.epoch.next(), Vec::new());

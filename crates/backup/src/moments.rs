@@ -201,7 +201,7 @@ impl Backup {
         let point = self.point(name).await?;
         // Only a chunk's bundle is sure to have the verdicts that a replay needs.
         let bundle = match route.needs_replay() {
-            true => route.log.chunk_with(route.epoch, route.epoch).await?.head.documents,
+            true => route.log.documents_of(route.epoch).await?,
             false => point.documents,
         };
         let documents = self.documents(bundle).await?;

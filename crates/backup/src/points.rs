@@ -22,7 +22,7 @@ pub(crate) struct PointName {
     pub stretch: u32,
     pub epoch: Epoch,
     pub time_ms: u64,
-    /// Whether it is the first of its stretch, configuration or build. Thinning spares it, and the
+    /// Whether it is the first of its stretch, configuration or build, or a handover. Thinning spares it, and the
     /// point before it.
     pub is_first: bool,
 }

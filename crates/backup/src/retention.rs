@@ -81,6 +81,7 @@ impl Backup {
             doomed.extend([reach_path(number), stretch_path(number)]);
         }
         self.files.delete(doomed).await?;
+        self.files.delete(self.reruns_before(oldest.stretch, oldest.epoch).await?).await?;
         for folder in folders {
             self.files.tidy(&folder, stale).await?;
         }

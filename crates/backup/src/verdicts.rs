@@ -63,6 +63,18 @@ impl Judge {
         Ok(runs)
     }
 
+    /// Deals the lanes of a `cursor` whose configuration has `ended`. The judge has gone on already.
+    pub async fn deal_lanes(
+        &self,
+        store: &CheckpointStore,
+        ended: u32,
+        cursor: &mut Checkpoint,
+    ) -> Result<()> {
+        let before = store.identity_in(ended).await?.layout;
+        cursor.deal_lanes(&before, &self.layout, self.configuration);
+        Ok(())
+    }
+
     /// Goes on to the next configuration of the ledger in `store`, and deals a `cursor`'s lanes too.
     pub async fn reconfigure(
         &mut self,

@@ -1,6 +1,7 @@
 //! Reading everything that some moment needs, against its checksums.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -28,8 +29,8 @@ pub struct Findings {
     pub spans: Vec<Span>,
     /// Each file that is missing or damaged, with what is wrong.
     pub problems: BTreeSet<String>,
-    /// The builds that gave the receipts, each with the first epoch of its turn.
-    pub builds: Vec<(Epoch, Build)>,
+    /// The builds that gave the receipts, each with the first and the last epoch of its turn.
+    pub builds: Vec<(RangeInclusive<Epoch>, Build)>,
     /// How many checkpoints it holds.
     pub points: usize,
     /// How many files of checkpoints and chunks of the order log are whole.
@@ -186,6 +187,16 @@ impl Check<'_> {
         Ok(())
     }
 
+    /// The lanes may change to another build at different epochs, so two turns can overlap.
+    fn note_build(&mut self, epoch: Epoch, build: Build) {
+        let mut turns = self.findings.builds.iter_mut().rev().enumerate();
+        let own = turns.find(|(_, turn)| turn.1 == build);
+        match own.filter(|(later, (epochs, _))| *later == 0 || epochs.end().next() >= epoch) {
+            Some((_, (epochs, _))) => *epochs = *epochs.start()..=epoch.max(*epochs.end()),
+            None => self.findings.builds.push((epoch..=epoch, build)),
+        }
+    }
+
     fn count(&mut self, bytes: u64) {
         self.findings.files += 1;
         self.findings.bytes += bytes;
@@ -206,6 +217,7 @@ impl Check<'_> {
         let (backup, stretch, last) = (self.backup, span.points[0].stretch, *span.epochs.end());
         let (log, mut next) = (backup.log(stretch), span.epochs.start().next());
         let mut digest = points.get(span.epochs.start()).map(|(_, digest)| *digest);
+        let reruns = self.note(backup.reruns(stretch).await)?.unwrap_or_default();
         while next <= last {
             let read = log.chunk_with(next, last).await;
             let is_needed = |it: &PointName| it.stretch == stretch && it.epoch < next;
@@ -227,10 +239,11 @@ impl Check<'_> {
                     let stray = backup.files.corrupt(&path, "it is of another history");
                     self.note::<()>(Err(stray.into()))?;
                 }
-                let build = epoch.batches.iter().find_map(|batch| Some(batch.receipt?.1));
-                let builds = &mut self.findings.builds;
-                let new = build.filter(|&build| builds.last().is_none_or(|last| last.1 != build));
-                builds.extend(new.map(|build| (next, build)));
+                let mut epoch = epoch.clone();
+                reruns.amend(next, &mut epoch);
+                for (_, build) in epoch.batches.iter().filter_map(|batch| batch.receipt) {
+                    self.note_build(next, build);
+                }
                 next = next.next();
             }
         }

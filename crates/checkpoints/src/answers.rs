@@ -76,6 +76,7 @@ impl CheckpointStore {
         // The next start discards the checkpoints that are in doubt, and runs their epochs again too.
         let trusted = self.disputes().await?.first().copied();
         let unchanged = trusted.map_or(newest, |trusted| trusted.min(newest));
+        self.keep_handover(unchanged).await?;
         self.begin_history_after(unchanged).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await?;

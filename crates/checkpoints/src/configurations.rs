@@ -255,7 +255,7 @@ impl CheckpointStore {
             });
         };
         if let Indexing::Refused(reason) = self.build_indexes(&last, &proposal).await? {
-            tracing::error!("the version is not activated, and the old one runs on: {reason}");
+            tracing::warn!("the version is not activated, and the old one runs on: {reason}");
             proposal = self.propose_again(&last, number + 1).await?;
         }
         let number = proposal.configuration();

@@ -11,7 +11,7 @@
 //! Time decides only when to stop waiting for a reader or a writer. It is the checkpoint store's
 //! own, as of the newest manifest.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -21,7 +21,7 @@ use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Epoch, ShardId};
 
 use super::copies::copy_of;
-use super::handovers::{self, MOST_CHECKPOINTS_AFTER};
+use super::handovers;
 use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
@@ -66,8 +66,6 @@ struct Survey {
     horizon: Epoch,
     /// Whatever was last written before this has been given up.
     stale_before: SystemTime,
-    /// Files from before the horizon that stay for a backup.
-    spared: HashSet<String>,
 }
 
 impl CheckpointStore {
@@ -104,7 +102,6 @@ impl CheckpointStore {
                 garbage.extend(files.into_iter().filter(|file| file.path.ends_with(ROWS)));
             }
         }
-        garbage.retain(|file| !survey.spared.contains(&file.path));
         let (files, bytes) = (garbage.len(), garbage.iter().map(|file| file.bytes).sum());
         self.objects.delete(garbage.into_iter().map(|file| file.path).collect()).await?;
         for folder in
@@ -164,9 +161,7 @@ impl CheckpointStore {
         let epochs: Vec<_> =
             listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect();
         let pins = self.objects.list(PINS).await?;
-        let recent = &epochs[epochs.len().saturating_sub(MOST_CHECKPOINTS_AFTER)..];
-        let handover = pins.iter().filter_map(handovers::epoch_of).find(|at| recent.contains(at));
-        let spared = self.files_of_old_handovers(&pins, recent).await?;
+        let handover = pins.iter().filter_map(handovers::epoch_of).find(|at| epochs.contains(at));
         let pins = pins.into_iter().filter(|pin| Pin::epoch_of(pin).is_some());
         let (lapsed, pins): (Vec<_>, Vec<_>) = pins.partition(|pin| pin.written < stale_before);
         let by_count = epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1)));
@@ -180,7 +175,7 @@ impl CheckpointStore {
             .delete(retired.chain(lapsed.into_iter().map(|pin| pin.path)).collect())
             .await?;
         self.objects.settle(MANIFESTS).await?;
-        Ok(Survey { oldest, horizon, stale_before, spared })
+        Ok(Survey { oldest, horizon, stale_before })
     }
 
     /// Deletes the superseded indexes that start within `slots`, also from `catalog`.

@@ -109,6 +109,18 @@ impl CheckpointStore {
         })
     }
 
+    /// Has a configuration go on as it is after its end, if the next one's indexes are yet to be built.
+    /// That is for the store of a restore, whose moment lies before the switch.
+    pub async fn forgo_indexes(&self, configuration: u32) -> Result<()> {
+        let next = self.proposal_after(configuration).await?;
+        let Some(next) = next.filter(|next| !next.indexes.is_empty()) else { return Ok(()) };
+        let refusal = Indexing::Refused("this moment is from before its indexes were built".into());
+        self.objects
+            .create(&indexing_path(next.configuration()), document::encode(&refusal))
+            .await?;
+        Ok(())
+    }
+
     /// Builds the indexes that `proposal` adds, as of the `last` checkpoint before it, unless somebody
     /// has.
     pub(super) async fn build_indexes(

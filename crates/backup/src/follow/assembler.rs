@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 };
 
 use crate::chunk::Cursor;
+use crate::reruns::LateReceipt;
 use crate::{LoggedBatch, LoggedEpoch};
 
 /// Far more epochs than a replica appends beyond the last that it has done.
@@ -25,6 +26,8 @@ pub(super) struct Assembler {
     lanes: Vec<Lane>,
     /// The newest checkpoint that the ledger is known to have.
     checkpoint: Epoch,
+    /// Receipts that may replace those with which their epochs were handed out.
+    pub late: Vec<LateReceipt>,
 }
 
 struct Lane {
@@ -34,6 +37,8 @@ struct Lane {
     receipts: BTreeMap<Epoch, (Receipt, Build)>,
     /// Every receipt up to this epoch has been read.
     settled: Epoch,
+    /// The most waivers that a receipt has had which was handed out, and the first epoch that had them.
+    waived: (u64, Epoch),
 }
 
 struct Waiting {
@@ -49,10 +54,10 @@ struct Waiting {
 impl Assembler {
     pub fn new(ledger: u64, cursor: Cursor) -> Assembler {
         let lanes = cursor.checkpoint.lanes.iter().cloned().map(|state| {
-            let (batches, receipts, settled) = Default::default();
-            Lane { state, batches, receipts, settled }
+            let (batches, receipts, settled, waived) = Default::default();
+            Lane { state, batches, receipts, settled, waived }
         });
-        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0) }
+        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0), late: Vec::new() }
     }
 
     /// Takes a lane's next record, as it is `stored` and as it is `unpacked`.
@@ -66,7 +71,16 @@ impl Assembler {
         lane.state.log_offset = offset + 1;
         if let Some(receipts) = Receipts::decode(self.ledger, id, unpacked)? {
             let counts = receipts.enter(&mut lane.state.claim);
-            for &receipt in receipts.list.iter().filter(|it| counts && it.epoch > done) {
+            for &receipt in receipts.list.iter().filter(|_| counts) {
+                if receipt.epoch <= done {
+                    let (waivers, since) = lane.waived;
+                    let is_new = receipt.round.waivers > waivers
+                        || receipt.round.waivers > 0 && receipt.epoch < since;
+                    self.late.extend(
+                        is_new.then(|| LateReceipt::new(id, receipt, receipts.claim.build)),
+                    );
+                    continue;
+                }
                 let round = |it: Receipt| (it.round.waivers, it.round.verdicts);
                 let own = (receipt, receipts.claim.build);
                 let known = lane.receipts.entry(receipt.epoch).or_insert(own);
@@ -163,8 +177,12 @@ impl Assembler {
                 (batch.log_offset, batch.digest, batch.claim);
             cursor.time_ms = cursor.time_ms.max(batch.time_ms);
             ends_configuration |= batch.ends_configuration;
-            batches
-                .push(LoggedBatch { record: batch.record, receipt: lane.receipts.remove(&epoch) });
+            let receipt = lane.receipts.remove(&epoch);
+            let waivers = receipt.map_or(0, |(receipt, _)| receipt.round.waivers);
+            if waivers > lane.waived.0 {
+                lane.waived = (waivers, epoch);
+            }
+            batches.push(LoggedBatch { record: batch.record, receipt });
         }
         let verdicts = batches.iter().filter_map(|it| Some(it.receipt?.0.round.verdicts)).max();
         (cursor.checkpoint.epoch, cursor.verdicts) = (epoch, verdicts.unwrap_or(cursor.verdicts));

@@ -72,36 +72,32 @@ pub(super) async fn copy(
 }
 
 impl Copier<'_> {
-    /// As [`Self::add`], after the earlier checkpoints from which a new build has started.
+    /// As [`Self::add`], after the earlier checkpoints after which the logic may have changed.
     async fn add_up_to(&mut self, newest: Manifest) -> Result<bool> {
         self.keep = self.session.follower.settle_keep().await?;
         let store = &self.session.follower.store;
-        let copied = self.session.reach.borrow().point.map(|point| point.epoch);
         let mut handovers = store.handovers().await?;
-        handovers.retain(|&epoch| copied < Some(epoch) && epoch < newest.epoch());
+        handovers.retain(|&epoch| epoch <= newest.epoch());
+        let is_handover = handovers.pop_if(|epoch| *epoch == newest.epoch()).is_some();
+        if !handovers.is_empty() {
+            // A point that the ledger has discarded must not pass for a later one than these.
+            let mut points = self.session.follower.backup.points().await?;
+            let copied = self.last_sound_point(&mut points, &newest).await?;
+            handovers.retain(|&epoch| copied.as_ref().is_none_or(|(name, _)| name.epoch < epoch));
+        }
         for epoch in handovers {
-            let add = async {
-                match store.manifest(epoch).await {
-                    Err(error) if error.is_missing() => {
-                        let left = store.remains_of_handover(epoch).await?;
-                        self.add(left.manifest.clone(), Some(left)).await
-                    }
-                    manifest => self.add(manifest?, None).await,
-                }
-            };
-            match add.await {
+            match async { self.add(store.manifest(epoch).await?, true).await }.await {
                 Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
-                    tracing::warn!("checkpoint {epoch}, where the build changed, is gone: {error}");
+                    tracing::warn!("checkpoint {epoch}, where the logic changed, is gone: {error}");
                 }
                 added => _ = added?,
             }
         }
-        self.add(newest, None).await
+        self.add(newest, is_handover).await
     }
 
-    /// Makes a point of a checkpoint, or of the `remains` of one that the ledger has collected. `false`
-    /// if the stretch is no longer the newest.
-    async fn add(&mut self, manifest: Manifest, remains: Option<Contents>) -> Result<bool> {
+    /// Makes a point of a checkpoint. `false` if the stretch is no longer the newest.
+    async fn add(&mut self, manifest: Manifest, is_handover: bool) -> Result<bool> {
         let Session { follower, stretch, start, .. } = self.session;
         let (backup, store, epoch) = (&follower.backup, &follower.store, manifest.epoch());
         let (stretches, mut points) = tokio::try_join!(backup.stretches(), backup.points())?;
@@ -121,9 +117,10 @@ impl Copier<'_> {
         };
         let waivers = store.accepted_changes().await?;
         let era = |it: &Manifest| (it.configuration, it.checkpoint.lanes[0].claim.build);
-        let is_first = previous.is_none_or(|(_, before)| {
-            (era(&before.contents.manifest), before.waivers) != (era(&manifest), waivers)
-        });
+        let is_first = is_handover
+            || previous.is_none_or(|(_, before)| {
+                (era(&before.contents.manifest), before.waivers) != (era(&manifest), waivers)
+            });
         let time_ms = manifest.checkpoint.calendar().0.max(start.time_ms);
         let name = PointName { stretch: *stretch, epoch, time_ms, is_first };
         let documents = match self.documents {
@@ -134,18 +131,10 @@ impl Copier<'_> {
 
         let own = points.iter().filter(|point| point.stretch == *stretch);
         let copied = own.rev().take(POINTS_WITH_LATE_SEGMENTS).last().map(|point| point.epoch);
-        let contents = if let Some(remains) = remains {
-            self.copy_files(&remains, copied.unwrap_or_default()).await?;
-            // The topics' retention may have deleted some of its records meanwhile.
-            let segments = backup.store.segments_of(remains.manifest.segment_epochs()).await?;
-            backup.check_segments(&remains.manifest, &segments).await?;
-            remains
-        } else {
-            let (contents, _hold) =
-                store.contents(manifest, follower.publishes, &mut self.indexes).await?;
-            self.copy_files(&contents, copied.unwrap_or_default()).await?;
-            contents
-        };
+        let (contents, hold) =
+            store.contents(manifest, follower.publishes, &mut self.indexes).await?;
+        self.copy_files(&contents, copied.unwrap_or_default()).await?;
+        drop(hold);
 
         points.push(name);
         // One clock that is far ahead must not empty the backup.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{select_all, try_join_all};
 use futures::stream::{BoxStream, FuturesOrdered};
-use ledgerline_checkpoints::Manifest;
+use ledgerline_checkpoints::{Files, Manifest};
 use ledgerline_order_log::{ReadError, Records};
 use ledgerline_protocol::{Chain, LaneId};
 use ledgerline_support::packing::Unpacker;
@@ -22,6 +22,7 @@ use super::assembler::Assembler;
 use super::{Cause, Ending, Follower, RETRY_AFTER, Session};
 use crate::chunk::{Chunk, Cursor, Head, MOST_EPOCHS};
 use crate::log::chunk_path;
+use crate::reruns::Rerun;
 use crate::{LogSource, LoggedEpoch, archive};
 
 const INDEX_POLL: Duration = Duration::from_millis(200);
@@ -95,7 +96,14 @@ pub(super) async fn copy(
         under_way: FuturesOrdered::new(),
     };
     let cause = loop {
+        copier.save_late_receipts().await?;
         copier.gather().await?;
+        if copier.assembler.cursor.awaits_indexes {
+            if !copier.flush().await? {
+                return Ok(Ending::Overtaken);
+            }
+            copier.await_indexes().await?;
+        }
         let newest = checkpoints.borrow_and_update().clone();
         if let Some(Err(lane)) = newest.map(|it| copier.assembler.note_checkpoint(&it.checkpoint)) {
             break Cause::OtherHistory(lane);
@@ -126,12 +134,7 @@ pub(super) async fn copy(
             }
         }
     };
-    copier.send();
-    while let Some(sent) = copier.under_way.next().await {
-        let Some(cursor) = sent? else { return Ok(Ending::Overtaken) };
-        session.advance(cursor);
-    }
-    Ok(Ending::Broken(cause))
+    Ok(if copier.flush().await? { Ending::Broken(cause) } else { Ending::Overtaken })
 }
 
 /// Where some lanes ended at a time, or later.
@@ -184,11 +187,6 @@ impl Copier<'_> {
         while !self.is_full()
             && let Some(epoch) = self.assembler.next_epoch()
         {
-            let (store, ending) =
-                (&self.session.follower.store, self.assembler.cursor.configuration);
-            while epoch.ends_configuration && store.awaits_indexes(ending).await? {
-                tokio::time::sleep(INDEX_POLL).await;
-            }
             let before = std::mem::replace(&mut verdicts, self.assembler.cursor.verdicts);
             let waivers = epoch.batches.iter().filter_map(|it| Some(it.receipt?.0.round.waivers));
             let waivers = waivers.fold(self.waivers, u64::max);
@@ -199,7 +197,13 @@ impl Copier<'_> {
                 self.draft.head.documents = self.session.follower.copy_documents().await?;
             }
             if epoch.ends_configuration {
-                self.begin_next_configuration().await?;
+                // This is asked after the bundle was copied, so that one shows no outcome either.
+                let cursor = &mut self.assembler.cursor;
+                let store = &self.session.follower.store;
+                cursor.awaits_indexes = store.awaits_indexes(cursor.configuration).await?;
+                if !cursor.awaits_indexes {
+                    self.begin_next_configuration().await?;
+                }
             }
             self.draft_bytes += epoch.batches.iter().map(|it| it.record.len()).sum::<usize>();
             self.draft.epochs.push(epoch);
@@ -207,9 +211,45 @@ impl Copier<'_> {
         Ok(())
     }
 
+    /// They are stored before any later epoch, which could not be reached without them.
+    async fn save_late_receipts(&mut self) -> Result<()> {
+        let (follower, receipts) =
+            (&self.session.follower, std::mem::take(&mut self.assembler.late));
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let documents = follower.copy_documents().await?;
+        let rerun = Rerun { copied: self.assembler.cursor.epoch(), documents, receipts };
+        follower.clearance().await;
+        let path = rerun.path(self.session.stretch);
+        Ok(follower.backup.files.put(&path, Files::encode(&rerun)).await?)
+    }
+
+    /// Waits until all whole epochs are in the backup. `false` if another follower has overtaken it.
+    async fn flush(&mut self) -> Result<bool> {
+        self.send();
+        while let Some(sent) = self.under_way.next().await {
+            let Some(cursor) = sent? else { return Ok(false) };
+            self.session.advance(cursor);
+        }
+        Ok(true)
+    }
+
+    async fn await_indexes(&mut self) -> Result<()> {
+        let store = &self.session.follower.store;
+        while store.awaits_indexes(self.assembler.cursor.configuration).await? {
+            sleep(INDEX_POLL).await;
+        }
+        self.begin_next_configuration().await?;
+        self.draft.head.configuration = self.assembler.cursor.configuration;
+        Ok(())
+    }
+
     /// Batches that were logged beyond the end are read again, and count unless lanes are dealt anew.
     async fn begin_next_configuration(&mut self) -> Result<()> {
         let (follower, mut cursor) = (&self.session.follower, self.assembler.cursor.clone());
+        self.draft.head.documents = follower.copy_documents().await?;
+        cursor.awaits_indexes = false;
         let before = follower.store.identity_in(cursor.configuration).await?.layout;
         let next = follower.store.successor_of(cursor.configuration).await?;
         let next = next.context("the checkpoint store lacks the ledger's next configuration")?;

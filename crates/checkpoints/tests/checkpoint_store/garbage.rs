@@ -413,7 +413,7 @@ fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
 }
 
 #[test]
-fn only_the_files_of_an_old_handover_stay_and_only_until_it_is_released() {
+fn a_handover_stays_however_many_checkpoints_follow_and_only_until_it_is_released() {
     let mut ledger = Ledger::in_folder(1, 1);
     let store = ledger.checkpoint_store.clone();
     ledger.run(2);
@@ -427,9 +427,9 @@ fn only_the_files_of_an_old_handover_stay_and_only_until_it_is_released() {
         }
     }
     ledger.compact_and_collect(Retention::default());
-    assert!(wait(store.checkpoints()).unwrap().len() < 10);
-    let remains = wait(store.remains_of_handover(handover)).unwrap();
-    let files = remains.files(&store.files()).unwrap();
+    let manifest = wait(store.manifest(handover)).unwrap();
+    let contents = wait(store.contents(manifest, false, &mut Default::default())).unwrap().0;
+    let files = contents.files(&store.files()).unwrap();
     let count_whole =
         || files.iter().filter(|file| wait(file.read(&store.files())).is_ok()).count();
     assert!(!files.is_empty() && count_whole() == files.len());

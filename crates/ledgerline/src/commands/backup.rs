@@ -1,5 +1,6 @@
 //! The `backup` commands.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_backup::{Backup, Findings, Keep, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_protocol::{Build, Epoch};
 use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
 
 use super::failover::{self, Consent};
@@ -231,10 +233,25 @@ fn print_spans(backup: &Backup, spans: &[Span]) {
     }
 }
 
+async fn print_builds(builds: &[(RangeInclusive<Epoch>, Build)]) -> Result<()> {
+    let own = Build(ledgerline_runtime::poison::build().await?);
+    for (epochs, build) in builds {
+        let which = if *build == own { "this" } else { "another" };
+        let (first, last) = (epochs.start(), epochs.end());
+        println!("Epochs {first} to {last} need build {build}, which is {which} executable.");
+    }
+    if builds.iter().any(|(_, build)| *build != own) {
+        println!(
+            "Keep each of those executables. No other restores its epochs if the logic has changed."
+        );
+    }
+    Ok(())
+}
+
 async fn verify(application: &Arc<Application>, backup: Backup, files_only: bool) -> Result<()> {
     let Findings { spans, problems, builds, points, files, bytes } = backup.verify().await?;
     print_spans(&backup, &spans);
-    builds.iter().for_each(|(epoch, build)| println!("From epoch {epoch} on, build {build} ran."));
+    print_builds(&builds).await?;
     println!(
         "Read {points} checkpoints and their order log: {files} files of {} MiB.",
         bytes >> 20

@@ -37,7 +37,10 @@ fn main() -> ExitCode {
     let last = harness::test("lost_events_are_listed_across_a_refused_index", || {
         list_lost_events(&Site::new(true));
     });
-    harness::run(stories.into_iter().flat_map(on_both).chain([last]))
+    let moment = harness::test("the_moment_before_an_index_is_restored_while_it_is_built", || {
+        restore_the_moment_before_an_index(&Site::new(false));
+    });
+    harness::run(stories.into_iter().flat_map(on_both).chain([last, moment]))
 }
 
 /// Starts a ledger that has the next version at hand, and returns the follower of its backup.
@@ -77,6 +80,43 @@ fn list_lost_events(site: &Site) {
     site.run("backup fence --from backup --accept-data-loss --old-ledger-stopped").unwrap();
     let lost = site.output_of(&format!("backup lost-events {CONFIG} --from backup")).unwrap();
     assert_eq!(lost.matches("the last").count(), 40, "{lost}");
+}
+
+/// Events wait while an index is built, but those of the epoch before it have had their answers.
+fn restore_the_moment_before_an_index(site: &Site) {
+    let mut follower = start_with_a_backup(site);
+    site.send([json!({"delete": 9002}), json!({"put": [9006, "the last", null]})]);
+    let restore = |epoch: u64| {
+        let copy = Site::new(false);
+        fs::write(copy.path("released"), "").unwrap();
+        copy.serve(&format!("--from-backup {} --epoch {epoch}", site.path("backup").display()));
+        assert_eq!(copy.get("/v1/tables/members/rows/9006").0, 200);
+        copy
+    };
+    let await_backup = |epoch: u64| {
+        let listing = || site.output_of(&format!("backup list {CONFIG} --from backup")).unwrap();
+        eventually("the backup has that epoch", || listing().find(&format!(" to {epoch},")));
+    };
+    fs::write(site.path("node.closed"), "").unwrap();
+    thread::scope(|scope| {
+        let activate = format!("version activate {CONFIG} --max-index-pause-s 1000");
+        let command = scope.spawn(move || site.run(&activate));
+        eventually("it is at the gate", || site.path("node.reached").exists().then_some(()));
+        let last = site.get_once("/v1/status").1["engine"]["done"].as_u64().unwrap();
+        await_backup(last);
+        assert_eq!(restore(last).get("/v1/indexes/by_team/rows?value=1").0, 404);
+
+        // Another follower goes on from there.
+        _ = (follower.kill(), follower.wait());
+        follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+        fs::remove_file(site.path("node.closed")).unwrap();
+        command.join().unwrap().unwrap();
+        let later = site.send([json!({"delete": 1})])[0]["epoch"].as_u64().unwrap();
+        await_backup(later);
+        restore(last);
+        assert_eq!(restore(later).get("/v1/indexes/by_team/rows?value=1").0, 200);
+    });
+    _ = (follower.kill(), follower.wait());
 }
 
 fn add_indexes(site: &Site) {

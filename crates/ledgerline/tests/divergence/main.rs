@@ -3,6 +3,7 @@
 //! The test starts this same executable as its nodes, so it has its own `main`.
 
 mod activations;
+mod backups;
 mod builds;
 #[path = "../harness/mod.rs"]
 mod harness;
@@ -112,6 +113,8 @@ fn main() -> ExitCode {
         replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row,
         replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay,
         replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build,
+        backups::the_moments_after_accepted_changes_are_restored_and_checked,
+        backups::a_restore_by_other_logic_names_the_build_that_it_needs_and_halts_nothing,
         lost_disks::no_build_changes_a_result_after_the_loss_of_every_disk,
         lost_disks::a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered,
         builds::a_build_that_places_one_stored_key_elsewhere_is_refused,

@@ -173,6 +173,7 @@ impl Scratch {
         let locked = lock(folder.path())?;
         let (point, underlay) = ((&contents, documents), (&files[..], backup.files()));
         let store = CheckpointStore::unfold(folder.path(), point, underlay).await?;
+        store.forgo_indexes(route.configuration).await?;
         let mut identity = store.identity_in(contents.manifest.configuration).await?;
         loop {
             let refusal = || format!("cannot restore epoch {} of {}", route.epoch, backup.url());
@@ -213,7 +214,9 @@ fn stand_in(identity: &Identity, store: &CheckpointStore, tuning: &Tuning) -> Re
 }
 
 fn explain(error: anyhow::Error, epochs: &BackedUp) -> anyhow::Error {
-    let Some(Stop::Changed(how) | Stop::Disagrees(how)) = error.downcast_ref() else {
+    let Some(Stop::Changed(how) | Stop::Disagrees(how) | Stop::Diverged(how)) =
+        error.downcast_ref()
+    else {
         return error;
     };
     let builds = Vec::from_iter(epochs.notes.lock().builds.iter().map(ToString::to_string));

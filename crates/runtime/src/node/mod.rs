@@ -451,6 +451,8 @@ impl Node {
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
         let has_diverged = match &ending {
+            // A backup's replay halts no ledger, and its command explains the error.
+            _ if self.replay.backup.is_some() => false,
             Ok((Ending::Stop(Stop::Diverged(_), _), _)) => true,
             // The replica that gave the receipt may be the faulty one, and may have saved a checkpoint.
             Ok((Ending::Stop(Stop::Changed(_), _), _)) => {

@@ -133,6 +133,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [one-heir](one-heir.md): only a ledger's first backup takes over unaided, and what no lease or token can detect.
+- [every-moment](every-moment.md): restoring the moments after a hotfix or accepted changes, and before an added index.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
 - [console-panels](console-panels.md): where the console gets the lag of groups, and the counts of outputs and timers.
 - [another-region](another-region.md): a fence that records the end, a lease without agreeing clocks, and lost events without a replay.
@@ -152,6 +153,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 ## Deploys, resizes and failures
 
+- [idle-builds](idle-builds.md): comparing a new build on samples, and why no check notices every change.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
 - [safe-versions](safe-versions.md): a new column took a stream down; old row types, kept events, and finding out that a build wraps.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.

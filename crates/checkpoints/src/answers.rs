@@ -71,7 +71,7 @@ impl CheckpointStore {
     ) -> Result<Epoch> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
-        self.forget_refused_builds().await?;
+        self.allow_any_build(newest).await?;
         self.put_list(PUBLISHED_ENDS, ends).await?;
         // The next start discards the checkpoints that are in doubt, and runs their epochs again too.
         let trusted = self.disputes().await?.first().copied();

@@ -1,4 +1,5 @@
-//! Which builds have disagreed with a cluster, and which have answered for it before.
+//! Which builds have disagreed with a cluster, which have answered for it before, and which one an
+//! operator has allowed to change the logic.
 //!
 //! A build is compared only on the events since the last checkpoint, and a clean stop takes one. So
 //! without this record, a build that was refused could take over at a second try. No answer depends
@@ -20,6 +21,12 @@ pub struct KnownBuilds {
     refused: Vec<(BuildStart, String)>,
     /// Those that were named when another one started.
     former: Vec<Build>,
+    /// The last that an operator has called a hotfix.
+    #[serde(default)]
+    hotfix: Option<Build>,
+    /// The newest checkpoint when an operator last accepted changed results.
+    #[serde(default)]
+    accepted_at: Option<Epoch>,
 }
 
 /// One start of a build's replica.
@@ -49,6 +56,11 @@ impl KnownBuilds {
         self.refused.retain(|(other, _)| other.build != start.build);
         self.refused.insert(0, (start, reason.into()));
         self.refused.truncate(KEPT);
+    }
+
+    /// Whether an operator has allowed this start to take over with other logic.
+    pub fn may_change_logic(&self, start: BuildStart) -> bool {
+        self.hotfix == Some(start.build) || Some(start.since) <= self.accepted_at
     }
 
     /// Why a build may not take over. A former one may, and so may one that is about to be compared on
@@ -84,8 +96,21 @@ impl CheckpointStore {
         Ok(self.objects.find_whole(PATH).await?.unwrap_or_default())
     }
 
-    /// Gives every build another try, as an operator has made way for changed logic.
-    pub async fn forget_refused_builds(&self) -> Result<()> {
-        self.update_builds(|builds| builds.refused.clear()).await.map(drop)
+    /// Lets this build take over though its logic differs, and no earlier hotfix any more.
+    pub async fn allow_hotfix(&self, build: Build) -> Result<()> {
+        let allow = |builds: &mut KnownBuilds| {
+            builds.hotfix = Some(build);
+            builds.refused.retain(|(start, _)| start.build == build);
+        };
+        self.update_builds(allow).await.map(drop)
+    }
+
+    /// Lets any build take over that starts from the `newest` checkpoint, or an earlier one.
+    pub(super) async fn allow_any_build(&self, newest: Epoch) -> Result<()> {
+        let allow = |builds: &mut KnownBuilds| {
+            (builds.hotfix, builds.accepted_at) = (None, Some(newest));
+            builds.refused.clear();
+        };
+        self.update_builds(allow).await.map(drop)
     }
 }

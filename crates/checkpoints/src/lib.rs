@@ -168,7 +168,7 @@ use self::released::Released;
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, row_bytes, rows_in};
 pub use self::rows::Rows;
-pub use self::samples::{Sample, SampleBytes};
+pub use self::samples::{Conduct, Sample, SampleBytes};
 pub use self::scratch::Scratch;
 pub use self::sightings::{Poller, Survey, patience_of};
 pub use self::sorter::SlotSorter;

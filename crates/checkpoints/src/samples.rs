@@ -1,6 +1,9 @@
-//! Some events of each stream, on which a new version is tried before it is activated.
+//! Some events of each stream, on which a new version is tried before it is activated, and a new build
+//! before it answers.
 //!
-//! Each node keeps its own in `samples/NODE.json`. Losing them costs only that trial.
+//! Each node keeps its own in `samples/NODE.json`. Losing them costs only those trials.
+
+use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ledgerline_api::erased::StreamId;
@@ -29,6 +32,20 @@ pub struct Sample {
     pub metadata: Option<SampleBytes>,
     /// If the call was to apply it, each declared key with its row.
     pub rows: Option<Vec<(SampleBytes, Option<SampleBytes>)>>,
+    /// If so, its calendar time, which earlier releases did not keep.
+    #[serde(default)]
+    pub calendar_ms: Option<u64>,
+}
+
+/// What the build that answers has made of a node's samples.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Conduct {
+    /// That build.
+    pub build: u64,
+    /// The version that the ledger ran.
+    pub version: u32,
+    /// The digest of what each event came to, by a digest of what it was given.
+    pub digests: BTreeMap<u64, u64>,
 }
 
 /// Bytes that are stored as Base64.
@@ -51,7 +68,21 @@ fn path(node: &str) -> String {
     format!("{SAMPLES}/{node}.json")
 }
 
+fn conduct_path(node: &str) -> String {
+    format!("{SAMPLES}/{node}.conduct")
+}
+
 impl CheckpointStore {
+    /// Replaces what a node has saved of its build's conduct.
+    pub async fn save_conduct(&self, node: &str, conduct: &Conduct) -> Result<()> {
+        self.objects.put(&conduct_path(node), document::encode(conduct)).await
+    }
+
+    /// What that node saved last, unless that is damaged.
+    pub async fn conduct_of(&self, node: &str) -> Result<Option<Conduct>> {
+        self.objects.find_whole(&conduct_path(node)).await
+    }
+
     /// Replaces a node's samples.
     pub async fn save_samples(&self, node: &str, samples: &[Sample]) -> Result<()> {
         self.objects.put(&path(node), document::encode(&samples)).await

@@ -194,12 +194,11 @@ pub enum Stop {
          changed logic as a new version; see \"Deploying a build\" in docs/how-to/deploy-application.md"
     )]
     Disagrees(String),
-    /// It has done so at an earlier start, here or on another node.
+    /// An earlier start has shown that, here or on another node, or the ledger's samples do.
     #[error(
-        "this build disagrees with the ledger, as an earlier start has shown: {0}. Start the build that \
-         answered last, and release changed logic as a new version. To ship it as a hotfix, see \
-         \"Deploying a build\" in docs/how-to/deploy-application.md. If that build is gone, stop every \
-         node and run `results accept-changes`"
+        "this build disagrees with the ledger: {0}. Start the build that answered last, and release \
+         changed logic as a new version. To ship it under this version, run `version hotfix` with this \
+         executable, and start it again; see \"Deploying a build\" in docs/how-to/deploy-application.md"
     )]
     Refused(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.

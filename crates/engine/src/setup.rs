@@ -44,7 +44,7 @@ pub struct Issuer {
     /// Whether the replica before this one [regrouped](crate::Replica::regroups), so that its peers
     /// are worth waiting for.
     pub has_regrouped: bool,
-    /// How this build has disagreed with the ledger before. It then claims no lane.
+    /// How this build is known to disagree with the ledger. It then claims no lane.
     pub refusal: Option<String>,
     /// How many times they have accepted changed results, or a loss from the order log.
     pub waivers: u64,

@@ -1,4 +1,5 @@
-//! Running an event on rows that were kept with it, to see whether the engine would reject it.
+//! Running an event on rows that were kept with it, to see whether the engine would reject it, or whether
+//! two builds treat it alike.
 
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
@@ -8,6 +9,7 @@ use crate::erased::{
     CalendarTime, Declaration, Effects, EventPayload, LookUps, Metadata, OutcomeFrame, Outcomes,
     Rows, Status, StreamId,
 };
+use crate::rules::Rules;
 use crate::unfetched::Unfetched;
 use crate::{Rejection, panics};
 
@@ -22,6 +24,8 @@ const FAULTS: [&str; 6] = [
 
 /// A record's metadata, if that was kept, and its value.
 type Kept<'a> = (Option<Metadata<'a>>, &'a [u8]);
+/// Each stored key that an event declared, with its row.
+type KeptRows<'a> = BTreeMap<&'a [u8], Option<&'a [u8]>>;
 
 impl Application {
     /// Why the engine itself would reject an event, and not the application's rules, if it would.
@@ -46,15 +50,7 @@ impl Application {
         }
         let known = |(key, _)| if self.is_outcome(key) { Some(None) } else { row(key) };
         let rows = Vec::from_iter(declaration.keys().map(known));
-        let row = |index: usize| rows[index].flatten();
-        let (none, packed) = (BTreeMap::new(), declaration.packed());
-        let in_scopes = Unfetched::new(&none);
-        let given: Rows = (&row, None, Some(&in_scopes));
-        panics::quietly(|| self.apply_decoded(stream, packed, rows.len(), given, &mut effects));
-        // What it has looked up was not kept, so it may have gone a way that it never would.
-        if in_scopes.has_missed() {
-            return None;
-        }
+        self.apply_quietly(stream, &declaration, &rows, &mut effects)?;
         let (reason, described) = rejection_in(effects.outcome())?;
         let is_excused = reason == Rejection::PANICKED && rows.contains(&None);
         (FAULTS.contains(&reason) && !is_excused).then_some(described)
@@ -63,6 +59,75 @@ impl Application {
     /// As [`fault_in`](Self::fault_in), for an event that is only parsed and declared.
     pub fn fault_in_declaring(&self, stream: StreamId, event: Kept) -> Option<String> {
         self.declare_quietly(stream, event, &mut Declaration::default())?
+    }
+
+    /// What an event comes to, as bytes that only other logic changes: its id and keys and, if it was
+    /// `applied` at a known time to known rows, its outcome and writes. `None` if it shows nothing.
+    pub fn conduct(
+        &self,
+        stream: StreamId,
+        event: Kept,
+        applied: Option<(CalendarTime, &KeptRows)>,
+    ) -> Option<Vec<u8>> {
+        let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
+        // A later release's rules must not pass for a change of the application's.
+        declaration.rules = Rules::Third;
+        self.declare_quietly(stream, event, &mut declaration)?;
+        let mut conduct = Vec::new();
+        let mut note = |bytes: &[u8]| {
+            conduct.extend((bytes.len() as u64).to_le_bytes());
+            conduct.extend(bytes);
+        };
+        note(declaration.id().unwrap_or_default().as_bytes());
+        // The engine's own rejections quote libraries and source lines, which any build may change.
+        if let Some(rejection) = declaration.rejection().or(declaration.deferred_rejection()) {
+            note(rejection_in(rejection)?.0.as_bytes());
+            return Some(conduct);
+        }
+        for (key, may_write) in declaration.keys() {
+            note(key);
+            note(&[may_write.into()]);
+        }
+        let Some((now, kept)) = applied else { return Some(conduct) };
+        // It is applied only as it has been before: to all its rows, and not if it was a repeat.
+        let known =
+            |(key, _)| kept.get(key).copied().filter(|row| row.is_none() || !self.is_outcome(key));
+        let rows = Vec::from_iter(declaration.keys().map(known));
+        effects.now = now;
+        if rows.contains(&None)
+            || self.apply_quietly(stream, &declaration, &rows, &mut effects).is_none()
+        {
+            return Some(conduct);
+        }
+        match rejection_in(effects.outcome()) {
+            Some((reason, _)) if FAULTS.contains(&reason) => note(reason.as_bytes()),
+            _ => note(effects.outcome().0),
+        }
+        effects.encode();
+        for (index, row) in
+            effects.writes().filter(|&(index, _)| !self.is_outcome(effects.key(index)))
+        {
+            note(effects.key(index));
+            note(&[row.is_some().into()]);
+            note(row.unwrap_or_default());
+        }
+        Some(conduct)
+    }
+
+    /// `None` if it has looked up what was not kept, so that it may have gone a way that it never would.
+    fn apply_quietly(
+        &self,
+        stream: StreamId,
+        declaration: &Declaration,
+        rows: &[Option<Option<&[u8]>>],
+        out: &mut Effects,
+    ) -> Option<()> {
+        let row = |index: usize| rows[index].flatten();
+        let (none, packed) = (BTreeMap::new(), declaration.packed());
+        let in_scopes = Unfetched::new(&none);
+        let given: Rows = (&row, None, Some(&in_scopes));
+        panics::quietly(|| self.apply_decoded(stream, packed, rows.len(), given, out));
+        (!in_scopes.has_missed()).then_some(())
     }
 
     /// `None` if the event needs metadata that was not kept, and so proves nothing.

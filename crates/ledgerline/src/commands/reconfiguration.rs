@@ -61,6 +61,12 @@ pub enum Version {
         #[arg(long, value_name = "SECONDS", default_value_t = reconfiguration::USUAL_INDEX_PAUSE.as_secs())]
         max_index_pause_s: u64,
     },
+    /// Lets this executable take over under the running version, though its logic differs.
+    Hotfix {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Confirms, for a ledger of the earliest builds, that the application's types are those that it ran.
     ConfirmUnchanged {
         /// The ledger's configuration file.
@@ -99,6 +105,17 @@ impl Version {
                     Config::load(&config)?,
                     Activation { version: to, start, accept_rejections_in, max_index_pause },
                 )
+            }
+            Version::Hotfix { config } => {
+                let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;
+                let store = store.for_a_long_command();
+                store.current_identity().await?.version_in(&application)?;
+                let build = ledgerline_protocol::Build(ledgerline_runtime::poison::build().await?);
+                store.allow_hotfix(build).await?;
+                println!(
+                    "Build {build} may take over with other logic. It changes no earlier answer."
+                );
+                return Ok(());
             }
             Version::ConfirmUnchanged { config } => {
                 let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;

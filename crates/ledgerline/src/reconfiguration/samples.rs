@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use ledgerline_api::erased::{Metadata, StreamId, table_of};
+use ledgerline_api::erased::{StreamId, table_of};
 use ledgerline_checkpoints::Sample;
-use ledgerline_runtime::samples::Samples;
+use ledgerline_runtime::samples::{KeptEvent, Samples};
 use ledgerline_runtime::status::accepted;
 use ledgerline_support::STACK_BYTES;
 use tokio::sync::oneshot;
@@ -111,28 +111,13 @@ fn try_all(
     next: &Application,
     samples: &[Sample],
 ) -> BTreeMap<StreamId, Findings> {
-    // An event has a sample from where it was declared, one from where it was applied, or both.
-    let mut events = BTreeMap::<_, (_, &[u8], _)>::new();
-    for sample in samples {
-        let name = (sample.stream, sample.epoch, sample.position);
-        let (metadata, value, rows) = events.entry(name).or_insert((None, &sample.event.0, None));
-        match &sample.rows {
-            Some(kept) => *rows = Some(kept),
-            None => {
-                *metadata =
-                    sample.metadata.as_ref().and_then(|it| Some(Metadata::unpack(&it.0)?.0));
-                *value = &sample.event.0;
-            }
-        }
-    }
     let mut findings = BTreeMap::<StreamId, Findings>::new();
-    for ((stream, ..), (metadata, value, rows)) in events {
+    for event in KeptEvent::all_in(samples) {
+        let (stream, metadata, value) = (event.stream, event.metadata(), event.value);
         // Only calls that have returned are made again. Without rows, it may be a poison event.
-        let was_applied = rows.is_some();
-        let rows = rows.into_iter().flatten();
-        let rows = BTreeMap::from_iter(rows.map(|(key, row)| (&key.0[..], row.as_ref())));
+        let was_applied = event.rows.is_some();
         let row = |key: &[u8]| match usize::from(table_of(key).0) < current.tables().len() {
-            true => rows.get(key).map(|row| row.map(|row| &row.0[..])),
+            true => event.rows.as_ref()?.get(key).copied(),
             false => Some(None),
         };
         let fault_in = |version: &Application| match was_applied {

@@ -10,7 +10,7 @@ use ledgerline_local::{Ports, Reaper, Service, TempDir, TestLedger, shut_down};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::builds::is_build;
+use crate::builds::{build, is_build};
 use crate::{MARKS, Mark};
 
 /// Only a failing test waits this long.
@@ -61,6 +61,12 @@ pub(crate) fn checkpoint_only_on_request(config: &Path) {
     let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
     tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());
     fs::write(config, table.to_string()).unwrap();
+}
+
+pub(crate) fn allow_hotfix(binary: &Path, config: &Path) {
+    let mut command = Command::new(binary);
+    let output = command.args(["version", "hotfix", "--config"]).arg(config).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 pub(crate) struct Embedded {
@@ -204,6 +210,33 @@ pub fn a_clean_stop_leaves_a_changed_build_nothing_to_replay() {
         site.restart().unwrap();
     }
     panic!("no clean stop took a checkpoint");
+}
+
+pub fn changed_logic_takes_an_idle_ledger_over_only_on_the_operators_word() {
+    let mut site = Embedded::new();
+    let [agreeing, hotfix] = ["agreeing-build", HOTFIX].map(|name| build(site.folder.path(), name));
+    let config = site.path("ledger/ledgerline.toml");
+    let deploy = |site: &mut Embedded, binary: &Path| {
+        let mut server = site.server.take().unwrap();
+        if server.try_wait().unwrap().is_none() {
+            Command::new("sh").args(["-c", &format!("kill {}", server.id())]).status().unwrap();
+        }
+        server.wait().unwrap();
+        site.binary = binary.into();
+        site.restart()
+    };
+    assert_eq!(site.add(), 1);
+    site.checkpoint();
+    // A build that answers nothing leaves the evidence of the one before it.
+    deploy(&mut site, &agreeing).unwrap();
+    for (binary, value) in [(&hotfix, 3), (&agreeing, 3)] {
+        let refusal = deploy(&mut site, binary).unwrap_err();
+        assert!(refusal.contains("a kept event of `adds`"), "{refusal}");
+        allow_hotfix(binary, &config);
+        deploy(&mut site, binary).unwrap();
+        assert_eq!(site.add(), value);
+        site.checkpoint();
+    }
 }
 
 pub fn a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build() {

@@ -11,7 +11,9 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::builds::{MOVING_BUILD, build};
-use crate::replay::{ADD, CHANGED, HOTFIX, checkpoint_only_on_request, value_in, wait_until};
+use crate::replay::{
+    ADD, CHANGED, HOTFIX, allow_hotfix, checkpoint_only_on_request, value_in, wait_until,
+};
 
 const DISAGREES: &str = "this build disagrees with the ledger";
 pub(crate) const STOP_PATIENCE: Duration = Duration::from_secs(15);
@@ -63,13 +65,21 @@ impl Cluster {
     pub(crate) fn deploy(&self, node: usize, name: &str) -> Deployed {
         let TestLedger { nodes, kafka, .. } = &self.ledger;
         shut_down(&nodes[node..=node], STOP_PATIENCE);
-        let binary = Some(self.path(name)).filter(|it| it.exists());
-        let mut command = Command::new(binary.unwrap_or_else(|| build(kafka.dir(), name)));
+        let mut command = Command::new(self.binary(name));
         let log = self.path(&format!("{name}-{node}.log"));
         kafka
             .reaper()
             .adopt(command.args(nodes[node].signature()).stderr(File::create(&log).unwrap()));
         Deployed { process: command.spawn().unwrap(), log }
+    }
+
+    pub(crate) fn allow_hotfix(&self, name: &str) {
+        allow_hotfix(&self.binary(name), &self.path("ledgerline.toml"));
+    }
+
+    fn binary(&self, name: &str) -> PathBuf {
+        let made = Some(self.path(name)).filter(|path| path.exists());
+        made.unwrap_or_else(|| build(self.ledger.kafka.dir(), name))
     }
 
     fn wait_until_all_are_ready(&self) {
@@ -165,10 +175,11 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
     }
 }
 
-pub fn a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_asked_for() {
+pub fn a_build_that_was_refused_takes_over_only_on_the_operators_word() {
     let cluster = Cluster::start(1, 2);
     let number = cluster.add_until_refused(cluster.deploy(1, HOTFIX), 0) + 1;
     drop(cluster.ledger.export());
+    cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
     let mut forced = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
     cluster.wait_until_ready_or_exited(&mut forced);
     assert!(forced.iter().any(|node| node.says(DISAGREES)));
@@ -177,8 +188,22 @@ pub fn a_build_that_was_refused_takes_over_only_after_a_checkpoint_that_was_aske
     assert_eq!(cluster.add(number), number);
 
     cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
+    cluster.allow_hotfix(HOTFIX);
     let _hotfix = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
     assert_eq!([number, number + 1].map(|number| cluster.add(number)), [number, number + 2]);
+}
+
+pub fn changed_logic_is_refused_by_an_idle_cluster_and_a_build_that_agrees_is_not() {
+    let cluster = Cluster::start(2, 1);
+    assert_eq!(cluster.add(1), 1);
+    cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
+    shut_down(&cluster.ledger.nodes, STOP_PATIENCE);
+    let mut changed = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
+    cluster.wait_until_ready_or_exited(&mut changed);
+    assert!(changed.iter().any(|node| node.says(DISAGREES) && node.says("version hotfix")));
+    drop(changed);
+    let _agreeing = [0, 1].map(|node| cluster.deploy(node, "agreeing-build"));
+    assert_eq!(cluster.add(2), 2);
 }
 
 /// The earlier build exits on the first replica of each shard, and takes over on the second.
@@ -186,11 +211,13 @@ pub fn a_hotfix_is_rolled_back_under_load() {
     const EARLIER: &str = "agreeing-build";
     let (cluster, is_over, mut all) = (Cluster::start(2, 2), AtomicBool::new(false), Vec::new());
     for (name, number) in [(EARLIER, 1), (HOTFIX, 2)] {
+        cluster.allow_hotfix(name);
         all.extend([0, 2, 1, 3].map(|node| cluster.deploy(node, name)));
         cluster.add(number);
         cluster.wait_until_all_are_ready();
         cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
     }
+    cluster.allow_hotfix(EARLIER);
     let refuse = |number, node| cluster.add_until_refused(cluster.deploy(node, EARLIER), number);
     let number = [0, 2].into_iter().fold(2, refuse);
     let event = json!({"edit": cluster.path("edit")}).to_string();

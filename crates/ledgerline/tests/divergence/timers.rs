@@ -129,6 +129,7 @@ pub fn a_hotfix_and_its_rollback_take_over_while_timers_fire() {
     let mut running = Vec::new();
     for (name, fee, stopped_at_once) in [(HOTFIX, 1, 4), (FIRST, 2, 1)] {
         nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
+        cluster.allow_hotfix(name);
         nodes.chunks(stopped_at_once).for_each(|some| shut_down(some, STOP_PATIENCE));
         running.splice(.., (0..4).map(|node| cluster.deploy(node, name)));
         cluster.wait_until_ready_or_exited(&mut running);

@@ -1,13 +1,10 @@
 //! The checkpoints that spare the next start a replay, perhaps with another build.
 
-use std::time::Duration;
-
 use ledgerline_engine::{Input, Report};
 use ledgerline_protocol::{Epoch, Hold, NodeId};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
-use super::checkpoints::{SILENT_STORE, delayed};
-use super::{Failure, Gateway, Running, WANT_CHECKPOINT_INTERVAL};
+use super::{Gateway, Running, WANT_CHECKPOINT_INTERVAL};
 use crate::status::{Phase, Status};
 
 /// A lane may hear late, so one more may be needed. Reads begin epochs too, and would never let it end.
@@ -30,19 +27,6 @@ impl Gateway {
             self.await_checkpoint(begun, hold).await?;
         }
         Some(())
-    }
-
-    /// Takes a checkpoint that an operator has asked for. That is the step before a hotfix, so builds
-    /// that were refused get another try.
-    pub async fn checkpoint_on_request(&self, patience: Duration) -> Result<Epoch, Failure> {
-        let deadline = Instant::now() + patience;
-        let epoch = self.checkpoint(patience).await?;
-        let forget = async {
-            let store = self.with_replica(|running| running.checkpoint_store.clone()).await?;
-            let forgotten = store.forget_refused_builds().await;
-            forgotten.map(|()| epoch).map_err(|error| Failure::Unavailable(error.to_string()))
-        };
-        timeout_at(deadline, forget).await.map_err(|_| delayed(patience, SILENT_STORE))?
     }
 
     /// Operators can stop their clients before a hotfix, but not the timers. A build that is being

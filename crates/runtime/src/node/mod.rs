@@ -73,6 +73,8 @@ pub struct Node {
     has_regrouped: AtomicBool,
     /// That of its latest replica, if the ledger remembers disagreements.
     last_start: parking_lot::Mutex<Option<ledgerline_checkpoints::BuildStart>>,
+    /// The build and the version whose samples this process has matched.
+    agrees_with: parking_lot::Mutex<Option<(ledgerline_protocol::Build, u32)>>,
     /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
     has_asked_for_rebuild: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
@@ -109,6 +111,7 @@ impl Node {
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
             last_start: None.into(),
+            agrees_with: None.into(),
             has_asked_for_rebuild: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
         })
@@ -207,7 +210,7 @@ impl Node {
             timeout(SHUTDOWN_STEP, drain()),
             timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),
             timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
-            timeout(SHUTDOWN_STEP, samples.save()),
+            timeout(SHUTDOWN_STEP, samples.save_with_conduct()),
             self.stand_down(&ledger),
         );
         outcome

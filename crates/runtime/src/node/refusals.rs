@@ -1,33 +1,60 @@
-//! Keeping a build that has disagreed with a cluster from taking over at a later start.
+//! Keeping a build with other logic from taking over, though it has no event to replay.
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use ledgerline_checkpoints::{BuildStart, CheckpointStore, KnownBuilds, patiently};
-use ledgerline_config::identity::Identity;
 use ledgerline_engine::Stop;
 use ledgerline_protocol::{Build, Checkpoint};
 use tokio::time::timeout;
 
+use super::start::Role;
 use super::{Node, SHUTDOWN_STEP};
+use crate::samples::change_of_logic;
 
 impl Node {
-    /// Why this build was refused, if that still stands.
-    pub(super) async fn earlier_refusal(
+    /// Why this build may not take over from the one that made its checkpoint, if it may not.
+    pub(super) async fn refusal(
         &self,
-        (build, identity): (Build, &Identity),
+        (build, role): (Build, &Role<'_>),
         checkpoint: &Checkpoint,
         store: &CheckpointStore,
     ) -> Result<Option<String>> {
-        // An embedded ledger takes changed logic after any clean stop, as its developer expects.
-        if !self.config.is_cluster() || self.only_replays {
+        if self.only_replays {
             return Ok(None);
         }
         let named = checkpoint.lanes[0].claim.build;
         let note = |builds: &mut KnownBuilds| builds.note_start(build, named);
         let builds = patiently(|| store.update_builds(note)).await?;
-        let start =
-            BuildStart { build, version: identity.configuration.version, since: checkpoint.epoch };
+        let version = role.identity.configuration.version;
+        let start = BuildStart { build, version, since: checkpoint.epoch };
         *self.last_start.lock() = Some(start);
-        Ok(builds.refusal_of(start).map(String::from))
+        if build == named || builds.may_change_logic(start) {
+            return Ok(None);
+        }
+        match builds.refusal_of(start) {
+            Some(reason) => Ok(Some(format!("at an earlier start, {reason}"))),
+            None => self.compare_samples(named, role, store).await,
+        }
+    }
+
+    /// A build needs every shard, so each node compares only its own shard's samples. Events wait
+    /// while a build's replicas start again together, so a process does not compare a second time.
+    async fn compare_samples(
+        &self,
+        named: Build,
+        Role { identity, id, application, .. }: &Role<'_>,
+        store: &CheckpointStore,
+    ) -> Result<Option<String>> {
+        let compared = Some((named, application.version()));
+        if *self.agrees_with.lock() == compared {
+            return Ok(None);
+        }
+        let members = identity.configuration.members.iter();
+        let own = members.filter(|member| member.id.shard == id.shard);
+        let changes = own.map(|member| change_of_logic(application, named, (store, &member.name)));
+        let change = try_join_all(changes).await?.into_iter().flatten().next();
+        *self.agrees_with.lock() = compared.filter(|_| change.is_none());
+        Ok(change)
     }
 
     pub(super) async fn note_refusal(&self, stop: &Stop, store: &CheckpointStore) {

@@ -105,8 +105,8 @@ impl Node {
             patiently(|| self.gateway.backups.look_for_lease(checkpoint_store)).await?;
         }
         let mut issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
-        let own = (issuer.build, role.identity);
-        issuer.refusal = self.earlier_refusal(own, &checkpoint, checkpoint_store).await?;
+        issuer.refusal = self.refusal((issuer.build, role), &checkpoint, checkpoint_store).await?;
+        self.gateway.samples.note_running(issuer.build, application.clone());
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
         let (place, histories) = ((checkpoint.epoch, node.shard), issuer.histories.clone());
         let sequences = topics::restore(logs, checkpoint_store, place, histories, topics_bytes);

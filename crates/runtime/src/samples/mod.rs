@@ -1,4 +1,4 @@
-//! Keeping some events of each stream, with their rows, so that a new version can be tried on them.
+//! Keeping some events of each stream, with their rows, so that a new version or build can be tried on them.
 //!
 //! A stream has a fixed number of samples. Every event is a candidate for one by its place, and
 //! for one by its length, which lets a rare kind of event stay among common ones. In each period of
@@ -7,6 +7,8 @@
 //!
 //! Beside those, the first event of each kind is kept, however rare that is.
 
+mod conduct;
+mod events;
 mod kinds;
 
 use std::collections::BTreeMap;
@@ -16,16 +18,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use ledgerline_api::Application;
 use ledgerline_api::erased::{PackedKeys, StreamId};
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, Sample, SampleBytes, patiently,
+    CheckpointStore, CheckpointStoreError, Conduct, Sample, SampleBytes, patiently,
 };
 use ledgerline_engine::{Call, CallKind};
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Build, Epoch};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use self::conduct::Trials;
+pub(crate) use self::conduct::change_of_logic;
+pub use self::events::KeptEvent;
 use self::kinds::{Kinds, Member};
 
 const BY_PLACE: usize = 32;
@@ -53,6 +59,9 @@ pub struct Samples {
     has_novelty: AtomicBool,
     wanted: Notify,
     saver: tokio::sync::Mutex<Option<Saver>>,
+    /// This build, and the version that its latest replica runs.
+    running: Mutex<Option<(Build, Arc<Application>)>>,
+    trials: Trials,
 }
 
 struct OfStream {
@@ -76,6 +85,8 @@ struct Saver {
     store: CheckpointStore,
     /// Whether the samples of the node's earlier processes have been taken in.
     has_loaded: bool,
+    /// What this process has saved of its build's conduct.
+    conduct: Option<Conduct>,
 }
 
 /// The highest is that of the earliest event in the latest period.
@@ -96,8 +107,17 @@ impl Samples {
     /// None yet, for an application with so many streams.
     pub fn new(node: &str, streams: usize) -> Samples {
         let streams = (0..streams).map(|_| OnceLock::new()).collect();
-        let (is_unsaved, has_novelty, wanted, saver) = Default::default();
-        Samples { node: node.into(), streams, is_unsaved, has_novelty, wanted, saver }
+        let (is_unsaved, has_novelty, wanted, saver, running, trials) = Default::default();
+        Samples {
+            node: node.into(),
+            streams,
+            is_unsaved,
+            has_novelty,
+            wanted,
+            saver,
+            running,
+            trials,
+        }
     }
 
     /// Adds to `taken` what a call of the application is given, if it is the best candidate so far.
@@ -162,6 +182,7 @@ impl Samples {
             position,
             event,
             metadata,
+            calendar_ms: rows.is_some().then_some(call.calendar.0),
             rows,
         })
     }
@@ -250,13 +271,57 @@ impl Samples {
 
     /// Saves them in `store` whenever that is wanted.
     pub(crate) async fn keep_in(&self, store: &CheckpointStore) -> Infallible {
-        *self.saver.lock().await = Some(Saver { store: store.clone(), has_loaded: false });
+        *self.saver.lock().await =
+            Some(Saver { store: store.clone(), has_loaded: false, conduct: None });
         loop {
             self.wanted.notified().await;
-            if let Err(error) = self.save().await {
+            if let Err(error) = self.save_with_conduct().await {
                 tracing::debug!("the samples are saved after the next checkpoint: {error}");
             }
         }
+    }
+
+    /// A replica is starting.
+    pub(crate) fn note_running(&self, build: Build, application: Arc<Application>) {
+        *self.running.lock() = Some((build, application));
+        self.save_soon();
+    }
+
+    /// As [`Self::save`], and with this build's [conduct] once it has made a checkpoint. Until then a
+    /// successor is compared with the build before it.
+    pub(crate) async fn save_with_conduct(&self) -> anyhow::Result<()> {
+        self.save().await?;
+        let Some((build, application)) = self.running.lock().clone() else { return Ok(()) };
+        {
+            let mut saver = self.saver.lock().await;
+            let Some(saver) = saver.as_mut() else { return Ok(()) };
+            if saver.conduct.is_none()
+                && saver.store.newest_manifest().await?.checkpoint.lanes[0].claim.build != build
+            {
+                return Ok(());
+            }
+            self.load(saver).await?;
+        }
+        let mut samples = self.all();
+        samples.retain(|sample| usize::from(sample.stream.0) < application.streams().len());
+        let digests = self.trials.run(&application, samples).await?;
+        let conduct = Conduct { build: build.0, version: application.version(), digests };
+        let mut saver = self.saver.lock().await;
+        let is_new = |saver: &&mut Saver| saver.conduct.as_ref() != Some(&conduct);
+        if let Some(saver) = saver.as_mut().filter(is_new) {
+            saver.store.save_conduct(&self.node, &conduct).await?;
+            saver.conduct = Some(conduct);
+        }
+        Ok(())
+    }
+
+    async fn load(&self, saver: &mut Saver) -> Result<(), CheckpointStoreError> {
+        if !saver.has_loaded {
+            let earlier = saver.store.samples_of(&self.node).await?;
+            earlier.into_iter().for_each(|sample| self.keep(sample));
+            saver.has_loaded = true;
+        }
+        Ok(())
     }
 
     /// Saves them if they have changed, and the node has a checkpoint store.
@@ -265,10 +330,7 @@ impl Samples {
         let Some(saver) = saver.as_mut().filter(|_| self.is_unsaved.load(Relaxed)) else {
             return Ok(());
         };
-        if !saver.has_loaded {
-            saver.store.samples_of(&self.node).await?.into_iter().for_each(|it| self.keep(it));
-            saver.has_loaded = true;
-        }
+        self.load(saver).await?;
         let attempt = Attempt::begin(&self.is_unsaved);
         saver.store.save_samples(&self.node, &self.all()).await?;
         std::mem::forget(attempt);
@@ -310,6 +372,7 @@ mod tests {
                 event: SampleBytes(event.into()),
                 metadata: None,
                 rows: None,
+                calendar_ms: None,
             });
         }
         let kept = samples.all();

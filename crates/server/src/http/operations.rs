@@ -105,7 +105,6 @@ pub(super) struct CheckpointWanted {
 )]
 pub(super) async fn take_checkpoint(
     State(api): Shared,
-    headers: axum::http::HeaderMap,
     query: Result<Query<CheckpointWanted>, QueryRejection>,
 ) -> Result<Json<CompleteCheckpoint>, Error> {
     let asked =
@@ -114,11 +113,7 @@ pub(super) async fn take_checkpoint(
         let most = LONGEST_CHECKPOINT_WAIT.as_millis();
         return Err(Kind::BadRequest.because(format!("give a `wait_ms` up to {most}")));
     };
-    // Only our own commands name the ledger. An export's checkpoint makes way for no hotfix.
-    let epoch = match headers.contains_key(ledgerline_runtime::status::LEDGER_HEADER) {
-        true => api.gateway.checkpoint(patience).await?,
-        false => api.gateway.checkpoint_on_request(patience).await?,
-    };
+    let epoch = api.gateway.checkpoint(patience).await?;
     Ok(Json(CompleteCheckpoint { epoch: epoch.0 }))
 }
 

@@ -92,6 +92,8 @@ class Ledger(Rig):
         `topics` gives the broker, the number of partitions and the settings of those that are created first.
         """
         self.brokers = brokers
+        if version.endswith("-unmended"):
+            kafka += "\nallow_event_loss_by_unmended_brokers = true"
         self.start_kafka("controller", *[f"broker{n}" for n in range(brokers)], version=version)
         for name, (broker, partitions, settings) in (topics or {}).items():
             places = struct.pack(">i", partitions) + b"".join(

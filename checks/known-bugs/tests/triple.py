@@ -46,9 +46,8 @@ class Reader:
 class Triple(Rig):
     def begin(self):
         brokers = json.dumps([f"127.0.0.1:{PORT + n}" for n in range(3)])
-        self.write(
-            logs=(10,), nodes={10: 0}, tuning=f"memory_mib = 512\n[order_log]\nlanes = 1\n[kafka]\nbrokers = {brokers}"
-        )
+        kafka = f"[kafka]\nbrokers = {brokers}\nallow_event_loss_by_unmended_brokers = true"
+        self.write(logs=(10,), nodes={10: 0}, tuning=f"memory_mib = 512\n[order_log]\nlanes = 1\n{kafka}")
         self.server("controller", "controller", PORT + 9)
         self.start_brokers()
         eventually(lambda: all(len(self.metadata(n)[0]) == 3 for n in range(3)), "the brokers serve")

@@ -49,8 +49,8 @@ pub struct KafkaConfig {
     /// partition's brokers can then erase old results, if one of them had just caught up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_result_loss_on_power_cut: bool,
-    /// Has `doctor` accept brokers that are not mended. Apache Kafka can then lose events that it
-    /// has acknowledged.
+    /// Allows brokers that are not mended, which `init` otherwise refuses and nodes raise an alert for.
+    /// Apache Kafka can then lose events that it has acknowledged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_event_loss_by_unmended_brokers: bool,
     /// Allows topics whose settings Kafka hides or denies. One that is unsafe then goes unnoticed.

@@ -43,8 +43,8 @@ use self::sources::{Coordinators, Landmarks, Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
-    Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic, fix,
-    patiently, prepare, prepare_existing, prepare_lanes, prepare_next,
+    Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic,
+    describe_unmended, fix, patiently, prepare, prepare_existing, prepare_lanes, prepare_next,
 };
 use self::trim::Trimmer;
 

@@ -69,8 +69,12 @@ impl TestLedger {
             ),
             false => "url = 'store'".to_owned(),
         };
+        let waiver = match kafka.broker(0).is_unmended() {
+            true => "allow_event_loss_by_unmended_brokers = true\n",
+            false => "",
+        };
         let mut config = format!(
-            "[checkpoints]\n{store}\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
+            "[checkpoints]\n{store}\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n{waiver}[tuning]\n{TUNING}\n",
             kafka.bootstrap()
         );
         let node = |index| {

@@ -128,6 +128,11 @@ impl Server {
         has_peers && self.kafka_version() == "3.9" && self.is_empty()
     }
 
+    /// Whether Kafka was asked for as Apache publishes it, so that a ledger on it must accept the risk.
+    pub fn is_unmended(&self) -> bool {
+        self.kafka_version().ends_with("-unmended")
+    }
+
     fn kafka_version(&self) -> String {
         let fixed = self.version.or_else(|| self.version_needed()).map(String::from);
         fixed.or_else(jars::chosen_kafka).unwrap_or_else(|| jars::DEFAULT_KAFKA.into())

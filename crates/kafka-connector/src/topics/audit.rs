@@ -13,11 +13,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::settings::{self, Role};
-use super::{TopicNames, Topics, UNREACHABLE, brokers};
+use super::{TopicNames, Topics, UNREACHABLE, brokers, unmended};
 use crate::results::Withheld;
 
 /// By default Kafka applies a topic's retention every five minutes.
 const INTERVAL: Duration = Duration::from_secs(5);
+/// A broker can change its jars only in a restart.
+const MENDS_INTERVAL: Duration = Duration::from_secs(60);
 /// How long brokers get to learn of a changed setting.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 /// How long busy or starting brokers get to create Kafka's log of transactions.
@@ -33,6 +35,8 @@ pub struct Audit {
     seen: Mutex<BTreeMap<String, Settings>>,
     /// What was unsafe about brokers at the node's start, and still is.
     unsafe_brokers: Mutex<BTreeMap<BrokerId, String>>,
+    /// Whether each broker was mended when it last answered. None is asked if that risk is accepted.
+    mended: Mutex<BTreeMap<BrokerId, bool>>,
     withheld: Withheld,
 }
 
@@ -46,7 +50,8 @@ impl Audit {
         let seen = Mutex::new(seen.collect());
         let withheld = Arc::new(Mutex::new(topics.names.topics().collect()));
         let (client, config, unsafe_brokers) = (client.clone(), config.clone(), Mutex::default());
-        let audit = Audit { client, config, topics, seen, unsafe_brokers, withheld };
+        let mended = Mutex::default();
+        let audit = Audit { client, config, topics, seen, unsafe_brokers, mended, withheld };
         audit.check_brokers().await;
         audit.release_safe_topics();
         audit
@@ -59,6 +64,23 @@ impl Audit {
 
     /// Never ends. An unsafe setting does not stop the node, since reading on is what saves events.
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        tokio::join!(self.watch_settings(), self.watch_mends());
+        Ok(())
+    }
+
+    async fn watch_mends(&self) {
+        if self.config.allow_event_loss_by_unmended_brokers {
+            return;
+        }
+        loop {
+            let answers = unmended::ask_brokers(&self.client).await;
+            let rest = if answers.is_empty() { INTERVAL } else { MENDS_INTERVAL };
+            self.mended.lock().extend(answers);
+            sleep(rest).await;
+        }
+    }
+
+    async fn watch_settings(&self) {
         let names: Vec<_> = audited(&self.topics.names).map(|(name, _)| name).collect();
         let mut raised = Vec::new();
         loop {
@@ -121,11 +143,21 @@ impl Audit {
         };
         let unused =
             |(subject, message)| Alert { kind: "unused_partitions".into(), subject, message };
+        let mended = self.mended.lock();
+        let unmended =
+            mended.iter().filter(|(broker, is_mended)| !**is_mended && metadata.is_alive(**broker));
+        let unmended = Vec::from_iter(unmended.map(|(broker, _)| *broker));
+        let of_unmended = (!unmended.is_empty()).then(|| Alert {
+            kind: "unmended_broker".into(),
+            subject: "Kafka".into(),
+            message: unmended::describe_unmended(&unmended),
+        });
         let lost = self.topics.lost.lock();
         let of_topics = audited(names).filter(|(name, _)| !lost.contains_key(*name));
         of_topics
             .filter_map(alert)
             .chain(self.unsafe_brokers.lock().iter().map(of_broker))
+            .chain(of_unmended)
             .chain(names.with_unused_partitions(&metadata).into_iter().map(unused))
             .collect()
     }

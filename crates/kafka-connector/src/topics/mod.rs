@@ -16,6 +16,7 @@ mod placement;
 mod prepare;
 mod replace;
 mod settings;
+mod unmended;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,7 @@ pub use self::prepare::{Prepared, prepare, prepare_existing, prepare_lanes, prep
 pub use self::replace::NewTopics;
 use self::settings::Role;
 pub(super) use self::settings::{UNSYNCED_RESULTS, unsynced_transactions};
+pub use self::unmended::describe_unmended;
 pub(super) use self::watch::watch;
 
 /// A broker that has just woken may not know a topic yet, so absence must last to count.

@@ -10,6 +10,7 @@ use ledgerline_protocol::{Layout, Partition, Position, StreamTopic};
 
 use super::claims::{check_unused, claim};
 use super::creation::{Creator, too_few_brokers};
+use super::unmended::check_mended;
 use super::{TopicNames, Topics, UNREACHABLE, check_safe, find, patiently, recorded_id};
 
 /// What a ledger must remember of Kafka.
@@ -30,6 +31,7 @@ pub async fn prepare(
     store: &CheckpointStore,
 ) -> Result<Prepared> {
     let creator = Creator::new(config, ledger, Some(store))?;
+    patiently(|| check_mended(&creator.client, config)).await?;
     let all = Vec::from_iter(creator.names.topics());
     patiently(|| take(&creator, store, &all, None)).await
 }
@@ -42,6 +44,7 @@ pub async fn prepare_existing(
     store: &CheckpointStore,
 ) -> Result<Prepared> {
     let creator = Creator::new(config, ledger, Some(store))?;
+    patiently(|| check_mended(&creator.client, config)).await?;
     patiently(|| async {
         let mut existing = Vec::new();
         for topic in creator.names.topics() {

@@ -41,6 +41,28 @@ async fn results_are_fsynced_every_five_thousand_and_a_topic_from_before_that_ru
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn unmended_brokers_get_no_new_ledger_without_the_waiver_and_stop_no_old_one() {
+    const WAIVER: &str = "allow_event_loss_by_unmended_brokers";
+    let kafka = TestCluster::builder().steady_broker().version("4.2-unmended").start();
+    let mut ledger = Ledger::planned(Arc::new(kafka), 1);
+    ledger.config.allow_event_loss_by_unmended_brokers = false;
+    assert_says(ledger.create().await.unwrap_err(), &["[0] are not mended", "kafka mend", WAIVER]);
+    let metadata = ledger.client.describe(&[ledger.source()]).await.unwrap();
+    assert!(metadata.topic(ledger.source()).is_err(), "a refusal leaves no topic behind");
+    ledger.config.allow_event_loss_by_unmended_brokers = true;
+    ledger.create().await.unwrap();
+
+    ledger.config.allow_event_loss_by_unmended_brokers = false;
+    let identity = &ledger.created.as_ref().unwrap().0;
+    kafka::check(&ledger.config, &ledger.application, identity).await.unwrap();
+    ledger.send(0, &["read"]);
+    let node = ledger.start().await;
+    assert_says(node.wait_for_alert("unmended_broker"), &["kafka mend", WAIVER]);
+    node.follow(0, Position::START);
+    assert_eq!(node.values_until(&mut { Position::START }, "read"), ["read"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_unsafe_setting_is_refused_with_its_fix() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
     let results = ledger.names.results(STREAM).unwrap().to_owned();

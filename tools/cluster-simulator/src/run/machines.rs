@@ -179,6 +179,7 @@ impl Scenario {
             let replication = self.brokers;
             add(format!("[kafka]\nbrokers = {brokers:?}\nreplication = {replication}"));
             add("allow_event_loss_on_power_cut = true".into());
+            add("allow_event_loss_by_unmended_brokers = true".into());
         }
         for role in (0..self.log_servers as u16).map(Role::LogServer).chain(shape.nodes()) {
             let [http, peers] = [0, 1].map(|next| address(role.http_port() + next));

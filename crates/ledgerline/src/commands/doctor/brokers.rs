@@ -28,11 +28,6 @@ const LEAST_TIMEOUTS_MS: [(&str, u64); 2] =
 const NO_ELIGIBLE_LEADERS: &str = "\
     Kafka's eligible leader replicas are off, so one empty or damaged disk can erase a partition, even on \
     mended brokers. Fix: on Kafka 4, run `kafka-features.sh upgrade --feature eligible.leader.replicas.version=1`";
-const NOT_MENDED: &str = "\
-    are not mended, and Apache Kafka as published can lose events that it has acknowledged. Fix: run \
-    `kafka mend` on their jars (docs/how-to/patch-kafka.md), or use native topics in place of Kafka. Or have \
-    senders take only an event's result as its acknowledgement, and set \
-    `allow_event_loss_by_unmended_brokers = true` under [kafka]";
 
 /// `identity` is `None` if the checkpoint store did not say whether there is a ledger.
 pub(super) async fn check(
@@ -71,7 +66,7 @@ pub(super) async fn check(
         let mut unmended = exam.report().unmended_brokers.clone();
         if !unmended.is_empty() {
             unmended.sort_unstable();
-            exam.find(Severity::Problem, format!("the brokers {unmended:?} {NOT_MENDED}"));
+            exam.find(Severity::Problem, ledgerline_kafka_connector::describe_unmended(&unmended));
         }
         let sources: u32 = application.streams().iter().map(|it| it.partitions).sum();
         let partitions = sources.min(MOST_PARTITIONS).max(2 * live.len() as u32);
@@ -133,13 +128,13 @@ async fn check_broker(
         let pings = sample(async || Ok(connection.count_producers(&[]).await?)).await?;
         let settings = patiently(checkup.broker(client, id)).await?;
         settings.iter().for_each(|it| check_speed_settings(exam, config, it));
+        if !config.allow_event_loss_by_unmended_brokers
+            && !patiently(async { Ok(connection.is_mended().await?) }).await?
+        {
+            exam.report().unmended_brokers.push(id);
+        }
         if config.replication > 1 {
             settings.iter().for_each(|it| check_timeouts(exam, it));
-            if !config.allow_event_loss_by_unmended_brokers
-                && !patiently(async { Ok(connection.is_mended().await?) }).await?
-            {
-                exam.report().unmended_brokers.push(id);
-            }
             if !patiently(async { Ok(connection.has_eligible_leaders().await?) }).await? {
                 exam.find(Severity::Warning, NO_ELIGIBLE_LEADERS);
             }

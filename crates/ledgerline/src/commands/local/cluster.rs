@@ -260,7 +260,11 @@ impl Cluster {
                 allow_event_loss_by_retention: false,
                 allow_event_loss_by_skipped_markers: false,
                 allow_result_loss_on_power_cut: false,
-                allow_event_loss_by_unmended_brokers: false,
+                allow_event_loss_by_unmended_brokers: self
+                    .servers
+                    .brokers
+                    .iter()
+                    .any(Server::is_unmended),
                 allow_loss_by_unchecked_settings: false,
                 allow_unclaimed_topics: false,
                 oauth: None,

@@ -9,8 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 
-use crate::reconfiguration::Activation;
-use crate::reconfiguration::Start;
+use crate::reconfiguration::{Activation, Change, Start, apply_change};
 use crate::{Application, reconfiguration};
 
 /// The least time before a line that only counts nodes.
@@ -31,6 +30,9 @@ pub enum Layout {
         /// the busiest shard by a tenth or more.
         #[arg(long)]
         balance: bool,
+        /// Confirms that the change feeds which the file leaves out are to be turned off.
+        #[arg(long, conflicts_with = "balance")]
+        accept_data_loss: bool,
     },
     /// Cancels a reconfiguration that is still being prepared.
     Cancel {
@@ -77,12 +79,15 @@ pub enum Version {
 
 impl Layout {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
-        let (config, balance) = match self {
-            Layout::Apply { config, balance } => (Config::load(&config)?, balance),
+        let (config, change) = match self {
+            Layout::Apply { config, balance: true, .. } => (config, Change::Balance),
+            Layout::Apply { config, accept_data_loss: true, .. } => {
+                (config, Change::AllAcceptingLoss)
+            }
+            Layout::Apply { config, .. } => (config, Change::All),
             Layout::Cancel { config } => return cancel(&application, &config).await,
         };
-        match reconfiguration::apply_layout(&application, &config, balance, show_progress()).await?
-        {
+        match apply_change(&application, &Config::load(&config)?, change, show_progress()).await? {
             true => println!("The ledger runs on its new layout."),
             false => println!("The ledger has this layout already."),
         }

@@ -21,7 +21,10 @@ const OUTDATED: &str = "and `--balance` does not undo a change. Use the ledger's
 /// What a command takes from its file. The ledger keeps all else.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Change {
+    /// Everything, unless that turns a change feed off.
     All,
+    /// Everything.
+    AllAcceptingLoss,
     /// The nodes and lanes, with the partitions dealt out anew. The file must not be outdated.
     Balance,
     /// The nodes and lanes.
@@ -46,7 +49,9 @@ impl Change {
     ) -> Result<Identity> {
         let (kept, listed) = (&running.configuration, running.configuration.with_members(config));
         let (derivation, configuration) = match self {
-            Change::All | Change::Balance => (Derivation::File(&running.layout), listed),
+            Change::All | Change::AllAcceptingLoss | Change::Balance => {
+                (Derivation::File(&running.layout), listed)
+            }
             Change::Nodes => (Derivation::Nodes(&running.layout), listed),
             Change::Feed => (Derivation::Feed(&running.layout), kept.clone()),
             Change::MissingFeeds => (Derivation::MissingFeeds(&running.layout), kept.clone()),
@@ -72,7 +77,8 @@ impl Change {
 
 /// Gives the ledger the shards, replicas, lanes and nodes that `config` lists, and returns once they
 /// serve. If it `balances`, it also deals the source partitions out by their recent load.
-/// `progress` is told what it waits for. Returns whether there was anything to change.
+/// `progress` is told what it waits for. Returns whether there was anything to change. It turns no
+/// change feed off.
 pub async fn apply_layout(
     application: &Arc<Application>,
     config: &Config,
@@ -93,11 +99,12 @@ pub(crate) async fn apply_change(
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let Reconfiguration { checkpoint_store: store, running, .. } = &reconfiguration;
     let (version, balances) = (running.version_in(application)?, change == Change::Balance);
+    let takes_all = matches!(change, Change::All | Change::AllAcceptingLoss);
     let pending = store.proposal_after(running.configuration.number).await?;
     // Schemas that an earlier release has compiled are compiled again, unless a resumed proposal keeps them.
     let mut kept = running.clone();
     kept.layout.schemas.retain(|schema| {
-        change != Change::All
+        !takes_all
             || !schema.target.schema.is_outdated()
             || pending.as_ref().is_some_and(|next| next.identity.layout.schemas.contains(schema))
     });
@@ -123,7 +130,7 @@ pub(crate) async fn apply_change(
         "this file has other [streams], [schemas] or [change_feed] than the ledger, {OUTDATED}"
     );
     let withdrawn = withdrawals(version, &running.layout, &next.layout).join(", and ");
-    if change == Change::All {
+    if takes_all {
         crate::inherited::check((config, store), (version, &running.layout), &withdrawn).await?;
     }
     let takes_nodes = !matches!(change, Change::Feed | Change::MissingFeeds);
@@ -146,6 +153,9 @@ pub(crate) async fn apply_change(
             "this file describes an earlier layout of the ledger, {OUTDATED}"
         );
         next.configuration.note_former_addresses(&running.configuration, &history);
+    }
+    if change == Change::All {
+        check_feeds_stay(version, &running.layout, &next.layout)?;
     }
     if balances {
         next.layout = balance(store, next.layout, &mut progress).await?;
@@ -171,6 +181,21 @@ pub(crate) async fn apply_change(
         next.kafka = Some(kafka::patiently(prepare).await?.identity);
     }
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)
+}
+
+/// A feed that is turned on again lacks the changes in between, and nothing can publish them later.
+fn check_feeds_stay(version: &Application, running: &Layout, next: &Layout) -> Result<()> {
+    let dropped = version.tables().iter().filter(|table| next.feed_of(table.id()).is_none());
+    let dropped = dropped.filter_map(|table| running.feed_of(table.id()));
+    let topics = Vec::from_iter(dropped.map(|feed| format!("`{}`", feed.name)));
+    ensure!(
+        topics.is_empty(),
+        "nothing was changed, because this file would turn off the change feed {}, whose readers \
+         would miss all later changes. Check its `tables` under [change_feed]. To go ahead, pass \
+         --accept-data-loss",
+        topics.join(" and ")
+    );
+    Ok(())
 }
 
 /// Whether the file has this configuration's nodes and lanes, whatever topics either has.

@@ -89,5 +89,7 @@ fn a_restored_cluster_loses_nothing_that_it_inherited_to_the_file_that_never_lis
     let sections = Vec::from_iter(sections.filter(|line| !line.contains(" INFO "))).join("\n");
     fs::write(site.path("whole.toml"), site.read("new.toml") + &sections).unwrap();
     assert_holds(&site.succeeds("layout apply --config whole.toml"), "has this layout already");
-    assert_holds(&site.succeeds("layout apply --config new.toml"), "stops writing");
+    site.refuses("layout apply --config new.toml", "--accept-data-loss");
+    let applied = site.succeeds("layout apply --config new.toml --accept-data-loss");
+    assert_holds(&applied, "stops writing");
 }

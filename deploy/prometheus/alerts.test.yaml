@@ -311,6 +311,20 @@ tests:
 
   - interval: 15s
     input_series:
+      - series: ledgerline_alert{kind="sink_behind",subject="reports",job="ledgerline",instance="a"}
+        values: _x19 1x20
+      - series: ledgerline_alert{kind="unmended_broker",subject="Kafka",job="ledgerline",instance="a"}
+        values: _x23 1x16
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineSinkBehind"}', value: 1 }
+          - { labels: '{alertname="LedgerlineUnmendedBroker"}', value: 1 }
+
+  - interval: 15s
+    input_series:
       - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="a"}
         values: _x40 1 stale _x40
       - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="b"}

@@ -149,6 +149,13 @@ groups:
           summary: "A power cut can undo producers' committed transactions."
           runbook: docs/reference/runbooks.md#ledgerlineunsyncedtransactions
 
+      - alert: LedgerlineUnmendedBroker
+        expr: max by (job) (ledgerline_alert{kind="unmended_broker"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Some Kafka brokers are not patched, and can lose acknowledged events."
+          runbook: docs/reference/runbooks.md#ledgerlineunmendedbroker
+
       - alert: LedgerlineUnusedPartitions
         expr: max by (job, subject) (ledgerline_alert{kind="unused_partitions"}) == 1
         labels: { severity: warning }
@@ -360,6 +367,14 @@ groups:
         annotations:
           summary: "The backup {{ $labels.subject }} is behind."
           runbook: docs/reference/runbooks.md#ledgerlinebackupbehind
+
+      - alert: LedgerlineSinkBehind
+        expr: max by (job, subject) (ledgerline_alert{kind="sink_behind"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The sink {{ $labels.subject }} has ended or is behind."
+          runbook: docs/reference/runbooks.md#ledgerlinesinkbehind
 
       - alert: LedgerlineTablesCorrupt
         expr: max by (job, subject) (ledgerline_alert{kind="tables_corrupt"}) == 1

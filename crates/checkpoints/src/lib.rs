@@ -45,6 +45,7 @@
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
 //! backups/       how far each backup reaches, and the trimmed order log that one still lacks
+//! sinks/         one per sink: how far its copy is
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -111,6 +112,7 @@ mod scratch;
 mod settings;
 mod sharing;
 mod sightings;
+mod sinks;
 mod sorter;
 mod sources;
 mod spares;
@@ -171,6 +173,7 @@ pub use self::rows::Rows;
 pub use self::samples::{Sample, SampleBytes};
 pub use self::scratch::Scratch;
 pub use self::sightings::{Poller, Survey, patience_of};
+pub use self::sinks::SinkReport;
 pub use self::sorter::SlotSorter;
 pub use self::sources::Creation;
 use self::spares::Spares;

@@ -78,6 +78,7 @@ fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
     }
     text.extend(overview.zones.iter().map(|zone| format!("{zone}.\n")));
     text.extend(backup_lines(overview));
+    text.extend(sink_lines(overview));
     let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     let servers = overview.log_servers.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     text += &match nodes.chain(servers).collect::<Vec<_>>().join(", ").as_str() {
@@ -107,6 +108,18 @@ fn backup_lines(overview: &Overview) -> impl Iterator<Item = String> {
     backups.into_iter().map(|it| {
         let lag = it.lag_ms as f64 / 1000.0;
         format!("The backup {} lags {lag:.1} s, and has epoch {}.\n", it.url, it.epoch)
+    })
+}
+
+/// Each sink, as the node with the newest report of it tells it.
+fn sink_lines(overview: &Overview) -> impl Iterator<Item = String> {
+    let statuses = overview.nodes.iter().flat_map(|node| &node.status);
+    let mut sinks = Vec::from_iter(statuses.flat_map(|status| &status.sinks));
+    sinks.sort_by_key(|sink| (&sink.name, std::cmp::Reverse(sink.epoch), sink.lag_ms));
+    sinks.dedup_by_key(|sink| &sink.name);
+    sinks.into_iter().map(|sink| {
+        let lag = sink.lag_ms as f64 / 1000.0;
+        format!("The sink {} lags {lag:.1} s, and has epoch {}.\n", sink.name, sink.epoch)
     })
 }
 

@@ -1,23 +1,20 @@
 //! Writing changed rows, without harm to what the user has added to their table.
 //!
 //! PostgreSQL checks a unique index after each row. So rows that trade values cannot just be updated,
-//! though the index fits both before and after. Likewise, a foreign key is checked and acts after each statement.
+//! though the index fits both before and after. They are taken out and put back instead.
 
-use anyhow::{Error, Result};
+use anyhow::{Context, Result};
 use tokio_postgres::Transaction;
-use tokio_postgres::error::{DbError, SqlState};
+use tokio_postgres::error::SqlState;
 
 use super::STATEMENT_BYTES;
-use super::failures::may_pass;
 use super::feed::LastChange;
-use super::foreign_keys::SuspendedKeys;
-use super::indexes::DroppedIndex;
-use super::references::{OwnWrites, References};
+use super::session::TRIGGER_FIRES;
 use super::statements::{Statements, array_of};
 
-/// Whether the table `$1` has just `$2` columns, and no trigger. A foreign key to it counts as one.
-const IS_PLAIN: &str = "SELECT NOT relhastriggers AND relnatts = $2::bigint
-    FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
+/// The columns of the table `$1` that can be given a value.
+const WRITABLE_COLUMNS: &str = "SELECT array_agg(attname::text) FROM pg_catalog.pg_attribute
+    WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
 
 /// What one table is to get.
 pub(super) enum Rows {
@@ -33,215 +30,115 @@ impl Rows {
         Rows::Changed { deleted: arrays_of(deleted), written: arrays_of(written) }
     }
 
-    /// Deletes the rows that are gone, and returns how many there were.
-    async fn delete(
-        &self,
-        transaction: &Transaction<'_>,
-        statements: &Statements<'_>,
-    ) -> Result<u64> {
-        Ok(match self {
-            Rows::Changed { deleted, .. } => {
-                execute(transaction, &statements.delete(), deleted).await?
-            }
-            Rows::All { scratch, .. } => {
-                transaction.execute(&statements.sweep(scratch), &[]).await?
-            }
-        })
+    /// Deletes the rows that are gone.
+    async fn delete(&self, transaction: &Transaction<'_>, table: &Statements<'_>) -> Result<()> {
+        match self {
+            Rows::Changed { deleted, .. } => execute(transaction, &table.delete(), deleted).await?,
+            Rows::All { scratch, .. } => transaction.batch_execute(&table.sweep(scratch)).await?,
+        }
+        Ok(())
     }
 
-    /// Writes the other rows, and returns how many there were.
-    async fn write(
+    /// Runs a statement on each array of the other rows.
+    async fn run(
         &self,
-        transaction: &mut Transaction<'_>,
-        statements: &Statements<'_>,
-    ) -> Result<Result<u64, Collision>> {
+        transaction: &Transaction<'_>,
+        statement: &str,
+    ) -> Result<(), tokio_postgres::Error> {
         match self {
-            Rows::Changed { written, .. } => upsert(transaction, statements, written).await,
+            Rows::Changed { written, .. } => execute(transaction, statement, written).await,
             Rows::All { scratch, arrays } => {
                 let read = format!("SELECT json_rows FROM {scratch} WHERE number = $1");
-                let mut count = 0;
                 for number in 1..=*arrays {
                     let array = transaction.query_one(&read, &[&number]).await?.get(0);
-                    match upsert(transaction, statements, &[array]).await? {
-                        Ok(written) => count += written,
-                        collided => return Ok(collided),
-                    }
+                    execute(transaction, statement, &[array]).await?;
                 }
-                Ok(Ok(count))
+                Ok(())
             }
         }
     }
+
+    /// Inserts or updates the rows that are not gone.
+    async fn write(&self, transaction: &mut Transaction<'_>, table: &Statements<'_>) -> Result<()> {
+        if matches!(self, Rows::Changed { written, .. } if written.is_empty()) {
+            return Ok(());
+        }
+        let attempt = transaction.transaction().await?;
+        let Err(error) = self.run(&attempt, &table.upsert()).await else {
+            return Ok(attempt.commit().await?);
+        };
+        let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
+        if !error.code().is_some_and(|state| collisions.contains(state)) {
+            return Err(error.into());
+        }
+        attempt.rollback().await?;
+        let find_trigger = format!(
+            "SELECT tgname::text FROM pg_catalog.pg_trigger
+            WHERE tgrelid = to_regclass($1) AND NOT tgisinternal AND {TRIGGER_FIRES} LIMIT 1"
+        );
+        if let Some(trigger) = transaction.query_opt(&find_trigger, &[&table.name]).await? {
+            let trigger: &str = trigger.get(0);
+            return Err(error).context(format!(
+                "rows of {} collide in an index, and the trigger {trigger} would see them deleted if \
+                 they were written anew. If they only trade values, make that a DEFERRABLE constraint",
+                table.name
+            ));
+        }
+        let replaced = self.replace(transaction, table).await;
+        replaced.with_context(|| format!("cannot write the ledger's rows to {}", table.name))
+    }
+
+    /// Deletes the rows and inserts them again, with what the user's columns held.
+    async fn replace(&self, transaction: &Transaction<'_>, table: &Statements<'_>) -> Result<()> {
+        let name = &table.name;
+        let mut users: Vec<String> = transaction.query_one(WRITABLE_COLUMNS, &[name]).await?.get(0);
+        users.retain(|column| !table.has_column(column));
+        if users.is_empty() {
+            self.run(transaction, &table.delete()).await?;
+            return Ok(self.run(transaction, &table.insert()).await?);
+        }
+        // Another session's update would miss a row that is replaced meanwhile. Queries pass this lock.
+        let aside = table.scratch_name();
+        let opening = format!(
+            "LOCK ONLY {name} IN EXCLUSIVE MODE;
+            CREATE UNLOGGED TABLE {aside} AS TABLE ONLY {name} WITH NO DATA;
+            CREATE INDEX ON {aside} ({})",
+            table.key()
+        );
+        transaction.batch_execute(&opening).await?;
+        let set_aside =
+            format!("WITH gone AS ({} RETURNING *) INSERT INTO {aside} TABLE gone", table.delete());
+        for statement in [set_aside, table.put_back(&aside, &users), table.insert_missing()] {
+            self.run(transaction, &statement).await?;
+        }
+        Ok(transaction.batch_execute(&format!("DROP TABLE {aside}")).await?)
+    }
 }
 
-/// The error that names an index in which two rows have met.
-type Collision = Box<DbError>;
-
-/// Why an attempt to write all tables has to be undone.
-enum Obstacle {
-    /// In the table at this place.
-    Collision(usize, Collision),
-    /// The foreign keys with these ids may have acted on the ledger's rows.
-    Actions(Vec<u32>),
-    Failure(Error),
-}
-
-/// Writes to all these tables.
-///
-/// If an index or a foreign key is in the way, it begins again without that. No table can be altered while
-/// deferred checks are due, and those may pass only once every table has its rows.
+/// Writes to all these tables. Deletes go first, as another row may take a deleted one's unique value.
 pub(super) async fn apply(
     transaction: &mut Transaction<'_>,
     tables: &[(Statements<'_>, Rows)],
 ) -> Result<()> {
-    let all = Vec::from_iter(tables.iter().map(|table| &table.0));
-    let (mut keys, mut indexes) = (SuspendedKeys::new(&all), Vec::new());
-    let (mut has_collided, mut keeps_parents) = (vec![false; tables.len()], false);
-    loop {
-        let references = References::of(transaction, &all).await?;
-        // Deletes go first, as a trigger may count on that. If a key objects, a parent goes once its children
-        // have left it, unless another row may need its unique value.
-        let deletes_last =
-            |table: usize| keeps_parents && references.is_parent(table) && !has_collided[table];
-        let mut attempt = transaction.transaction().await?;
-        let outcome = write_all(&mut attempt, tables, (&references, &keys), deletes_last).await;
-        let Some(obstacle) = outcome.unwrap_or_else(|error| Some(Obstacle::Failure(error))) else {
-            attempt.commit().await?;
-            break;
-        };
-        attempt.rollback().await?;
-        let error = match obstacle {
-            Obstacle::Failure(error) if may_pass(&error, true) => return Err(error),
-            Obstacle::Actions(_) | Obstacle::Failure(_) if !keeps_parents => {
-                keeps_parents = true;
-                continue;
-            }
-            Obstacle::Collision(table, _) if deletes_last(table) => {
-                has_collided[table] = true;
-                continue;
-            }
-            Obstacle::Collision(table, collision) => {
-                let dropped = DroppedIndex::of(transaction, &collision, all[table], &mut keys);
-                if let Some(index) = dropped.await? {
-                    indexes.push(index);
-                    continue;
-                }
-                Error::from(*collision)
-            }
-            Obstacle::Actions(suspects) => {
-                keys.drop(transaction, &suspects).await?;
-                continue;
-            }
-            Obstacle::Failure(error) => {
-                if let Some(cause) =
-                    error.downcast_ref().and_then(tokio_postgres::Error::as_db_error)
-                    && keys.suspend_violated(transaction, cause).await?
-                {
-                    continue;
-                }
-                error
-            }
-        };
-        // An action may have caused it, as by setting a column to null that must not be.
-        let acting = references.acting();
-        if acting.is_empty() {
-            return Err(error);
-        }
-        keys.drop(transaction, &acting).await?;
+    transaction.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
+    for (table, rows) in tables {
+        rows.delete(transaction, table).await?;
     }
-    for index in &indexes {
-        index.restore(transaction).await?;
+    for (table, rows) in tables {
+        rows.write(transaction, table).await?;
     }
-    keys.restore(transaction).await
-}
-
-/// Writes parents before their children, and deletes them after those.
-async fn write_all(
-    attempt: &mut Transaction<'_>,
-    tables: &[(Statements<'_>, Rows)],
-    (references, keys): (&References<'_>, &SuspendedKeys<'_>),
-    deletes_last: impl Fn(usize) -> bool,
-) -> Result<Option<Obstacle>> {
-    attempt.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
-    let [order, deleting] = references.parents_first_and_last();
-    let mut counts = vec![OwnWrites::default(); tables.len()];
-    let (last, first): (Vec<usize>, _) = deleting.iter().partition(|table| deletes_last(**table));
-    for table in first {
-        let (statements, rows) = &tables[table];
-        counts[table].deleted += rows.delete(attempt, statements).await?;
-    }
-    for table in order {
-        let (statements, rows) = &tables[table];
-        match rows.write(attempt, statements).await? {
-            Ok(count) => counts[table].written += count,
-            Err(collision) => return Ok(Some(Obstacle::Collision(table, collision))),
-        }
-    }
-    for table in last {
-        let (statements, rows) = &tables[table];
-        counts[table].deleted += rows.delete(attempt, statements).await?;
-    }
-    keys.act(attempt).await?;
-    let suspects = references.suspects(attempt, &counts).await?;
-    Ok((!suspects.is_empty()).then_some(Obstacle::Actions(suspects)))
-}
-
-/// Whether nothing of the user's is lost if rows are deleted from a table with so many of our columns.
-pub(super) async fn is_plain(
-    transaction: &Transaction<'_>,
-    table: &str,
-    columns: usize,
-) -> Result<bool> {
-    // No column or foreign key may be added after the answer.
-    transaction.batch_execute(&format!("LOCK ONLY {table} IN ROW EXCLUSIVE MODE")).await?;
-    Ok(transaction.query_one(IS_PLAIN, &[&table, &(columns as i64)]).await?.get(0))
-}
-
-async fn upsert(
-    transaction: &mut Transaction<'_>,
-    statements: &Statements<'_>,
-    arrays: &[String],
-) -> Result<Result<u64, Collision>> {
-    let updated = update(transaction, statements, arrays).await?;
-    // Deleting a row would lose the user's columns, or cascade into the user's tables.
-    let columns = statements.table.columns().len();
-    if updated.is_ok() || !is_plain(transaction, &statements.name, columns).await? {
-        return Ok(updated);
-    }
-    execute(transaction, &statements.delete(), arrays).await?;
-    Ok(Ok(execute(transaction, &statements.insert(), arrays).await?))
-}
-
-/// Changes nothing if two rows collide in an index, and returns that error.
-async fn update(
-    transaction: &mut Transaction<'_>,
-    statements: &Statements<'_>,
-    rows: &[String],
-) -> Result<Result<u64, Collision>> {
-    if rows.is_empty() {
-        return Ok(Ok(0));
-    }
-    let attempt = transaction.transaction().await?;
-    let error = match execute(&attempt, &statements.upsert(), rows).await {
-        Ok(count) => return Ok(attempt.commit().await.map(|()| Ok(count))?),
-        Err(error) => error,
-    };
-    let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
-    let collision = error.as_db_error().filter(|cause| collisions.contains(cause.code()));
-    let collision = collision.cloned().ok_or(error)?;
-    attempt.rollback().await?;
-    Ok(Err(collision.into()))
+    Ok(())
 }
 
 async fn execute(
     transaction: &Transaction<'_>,
     statement: &str,
     arrays: &[String],
-) -> Result<u64, tokio_postgres::Error> {
-    let mut count = 0;
+) -> Result<(), tokio_postgres::Error> {
     for array in arrays {
-        count += transaction.execute(statement, &[array]).await?;
+        transaction.execute(statement, &[array]).await?;
     }
-    Ok(count)
+    Ok(())
 }
 
 fn arrays_of(changes: Vec<LastChange>) -> Vec<String> {

@@ -138,32 +138,28 @@ impl Feed {
         Feed { config, store, ledger: identity.ledger, markers, client, turn }
     }
 
-    /// Waits for markers of epochs `after` this one, and returns the last of those that have come, or
-    /// the first with which they have `most_changes`.
+    /// Waits a little for markers of epochs `after` this one. Returns the last of those that have come, or
+    /// the first with which they have `most_changes`, and whether no more were waiting.
     pub async fn next_marker(
         &self,
         cursor: &mut Cursor,
         after: Epoch,
         most_changes: u64,
-    ) -> Result<Marker> {
-        loop {
-            let body = self.read((&self.markers, 0), cursor, PAGE_RECORDS).await?;
-            let page: Page<Marker> = parse(&body, &self.markers)?;
-            let (mut changes, mut last) = (0, None);
-            cursor.pass(&page)?;
-            for Record { offset, value, .. } in
-                page.records.into_iter().filter(|it| it.value.epoch > after)
-            {
-                changes += value.event_count;
-                (cursor.offset, cursor.is_estimate, last) = (Some(offset + 1), false, Some(value));
-                if changes >= most_changes {
-                    break;
-                }
-            }
-            if let Some(marker) = last {
-                return Ok(marker);
+    ) -> Result<(Option<Marker>, bool)> {
+        let body = self.read((&self.markers, 0), cursor, PAGE_RECORDS).await?;
+        let page: Page<Marker> = parse(&body, &self.markers)?;
+        let is_full = page.records.len() as u64 >= PAGE_RECORDS;
+        let (mut changes, mut last) = (0, None);
+        cursor.pass(&page)?;
+        let mut markers = page.records.into_iter().filter(|record| record.value.epoch > after);
+        for Record { offset, value, .. } in &mut markers {
+            changes += value.event_count;
+            (cursor.offset, cursor.is_estimate, last) = (Some(offset + 1), false, Some(value));
+            if changes >= most_changes {
+                break;
             }
         }
+        Ok((last, !is_full && markers.next().is_none()))
     }
 
     /// Reads on until a partition has had `count` changes, which are those `after` one epoch and

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
-use ledgerline_api::erased::{SLOTS, TableId};
+use ledgerline_api::erased::{SLOTS, TableId, TableSchema};
+use ledgerline_backup::now_ms;
 use ledgerline_checkpoints::{CheckpointStore, Manifest, Plan};
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Mark, OutputId, OutputTopic, StreamTopic};
@@ -16,7 +17,8 @@ use tokio_postgres::{Client, Transaction};
 use super::failures::Passing;
 use super::feed::Cursor;
 use super::refill::Refill;
-use super::session::{NEVER_IDLE, keeping_alive};
+use super::refusals::check_keys;
+use super::session::{Alteration, NEVER_IDLE, alter_briefly, keeping_alive};
 use super::statements::{LIST_COLUMNS, Statements, array_of};
 use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
 use crate::{Application, snapshot};
@@ -30,6 +32,7 @@ impl PostgresSink {
         (store, ledger): (&CheckpointStore, u64),
         widths: &BTreeMap<String, usize>,
     ) -> Result<Progress> {
+        let current_to_ms = now_ms();
         let checkpoint = async {
             // Read first: if a history begins meanwhile, the next page of the feed must not match.
             let histories = store.histories().await?;
@@ -50,30 +53,25 @@ impl PostgresSink {
         let from = |table| manifest.layout.feed_of(table).is_none().then_some(manifest.epoch());
         let plan = async { Ok(store.plan_by_table(0..SLOTS, from, &manifest).await?) };
         let plan = keeping_alive(client, plan).await?;
-        let (mut transaction, mut tables, mut refills) =
-            (client.transaction().await?, Vec::new(), BTreeMap::new());
-        transaction.batch_execute(NEVER_IDLE).await?;
-        for table in version.tables() {
-            let Some(fed) = manifest.layout.feed_of(table.id()) else { continue };
-            let (name, statements) = (table.name(), Statements::new(&self.schema, table)?);
-            let found = transaction.query_one(LIST_COLUMNS, &[&self.qualified(name)]).await?;
-            let existing: Option<Vec<String>> = found.get(0);
-            ensure!(
-                existing.is_none() || self.lock_own(&transaction, &[name]).await?,
-                "table {name} already exists in schema {}, and the sink cannot tell that it created \
-                 it. Drop or rename that table, or name another --schema",
-                self.schema
-            );
-            if let (Some(existing), Some(&own)) = (&existing, widths.get(name))
-                && let Some(column) = statements.namesake(existing, own)
-            {
-                bail!(
-                    "the ledger has added the column {column}, and {} already has one of that name. \
-                     Rename or drop that column",
-                    statements.name
-                );
-            }
-            let refill = Refill::begin(&transaction, statements, existing.as_deref());
+        let fed = version.tables().iter();
+        let fed = fed.filter_map(|table| Some((table, manifest.layout.feed_of(table.id())?)));
+        let (fed, feeds): (Vec<_>, Vec<_>) = fed.unzip();
+
+        // Adding a column shuts queries out until the commit, so that gets a transaction of its own.
+        let mut transaction = client.transaction().await?;
+        let (_, additions) = self.examine(&transaction, &fed, widths).await?;
+        alter_briefly(&mut transaction, &additions).await?;
+        transaction.commit().await?;
+
+        let mut transaction = client.transaction().await?;
+        let (examined, additions) = self.examine(&transaction, &fed, widths).await?;
+        ensure!(additions.is_empty(), Passing("a column has been dropped"));
+        let mut tables = Vec::new();
+        let mut refills = BTreeMap::new();
+        for ((statements, exists), fed) in examined.into_iter().zip(feeds) {
+            let table = statements.table;
+            let name = table.name();
+            let refill = Refill::begin(&transaction, statements, exists);
             let context = || format!("cannot make table {name} in schema {}", self.schema);
             refills.insert(table.id(), refill.await.with_context(context)?);
             let (name, columns, partitions) = (name.into(), table.columns().len(), cursors(fed));
@@ -86,9 +84,62 @@ impl PostgresSink {
             (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
         let mut departed = widths.clone();
         departed.retain(|name, _| tables.iter().all(|table| table.name != *name));
-        let progress =
-            Progress { format: FORMAT, ledger, founder, epoch, markers, tables, departed };
+        let progress = Progress {
+            format: FORMAT,
+            ledger,
+            founder,
+            epoch,
+            markers,
+            tables,
+            departed,
+            current_to_ms,
+            must_load: false,
+        };
         self.commit(transaction, &progress).await.map(|()| progress)
+    }
+
+    /// Begins a transaction's work by locking those of these tables that exist, and fails if anything of the
+    /// user's is in their way. Returns whether each exists, and the columns that have to be added.
+    async fn examine<'a>(
+        &self,
+        transaction: &Transaction<'_>,
+        tables: &[&'a TableSchema],
+        widths: &BTreeMap<String, usize>,
+    ) -> Result<(Vec<(Statements<'a>, bool)>, Vec<Alteration>)> {
+        transaction.batch_execute(NEVER_IDLE).await?;
+        let mut examined = Vec::new();
+        let mut additions = Vec::new();
+        for table in tables {
+            let name = table.name();
+            let mut statements = Statements::new(&self.schema, table)?;
+            let list_columns = async || -> Result<Option<Vec<String>>> {
+                Ok(transaction.query_one(LIST_COLUMNS, &[&self.qualified(name)]).await?.get(0))
+            };
+            let exists = list_columns().await?.is_some();
+            if exists {
+                ensure!(
+                    self.lock_own(transaction, &[name]).await?,
+                    "table {name} already exists in schema {}, and the sink cannot tell that it \
+                     created it. Drop or rename that table, or name another --schema",
+                    self.schema
+                );
+                let existing = list_columns().await?.unwrap_or_default();
+                if let Some(column) =
+                    widths.get(name).and_then(|&own| statements.namesake(&existing, own))
+                {
+                    bail!(
+                        "the ledger has added the column {column}, and {} already has one of that \
+                         name. Rename or drop that column",
+                        statements.name
+                    );
+                }
+                additions.extend(statements.hide_new_columns(&existing));
+            }
+            examined.push((statements, exists));
+        }
+        let names = Vec::from_iter(tables.iter().map(|table| self.qualified(table.name())));
+        check_keys(transaction, &names).await?;
+        Ok((examined, additions))
     }
 }
 

@@ -7,11 +7,10 @@
 mod changes;
 mod failures;
 mod feed;
-mod foreign_keys;
-mod indexes;
 mod load;
-mod references;
 mod refill;
+mod refusals;
+mod reporter;
 mod session;
 mod statements;
 
@@ -24,7 +23,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::erased::TableSchema;
+use ledgerline_backup::now_ms;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
 use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
@@ -33,8 +35,10 @@ use tokio_postgres::{Client, GenericClient, Transaction};
 use self::changes::{Rows, apply};
 use self::failures::{MustLoad, Passing, may_pass};
 use self::feed::{Cursor, Feed, Marker};
-use self::session::{NEVER_IDLE, keeping_alive};
-use self::statements::{COUNT_TABLES, Statements, key_name, mark_of, quoted};
+use self::refusals::{ActingKey, check_keys};
+pub(crate) use self::reporter::{Reporter, announce_sinks};
+use self::session::{Alteration, NEVER_IDLE, alter_briefly, keeping_alive};
+use self::statements::{COUNT_TABLES, LIST_COLUMNS, Statements, key_name, mark_of, quoted};
 use crate::{Application, snapshot};
 
 /// Epochs are committed together until they have this many changes.
@@ -49,6 +53,7 @@ pub(crate) struct PostgresSink {
     pub database: tokio_postgres::Config,
     pub ca: Option<PathBuf>,
     pub schema: String,
+    pub reporter: Reporter,
 }
 
 /// What the schema holds. It is the one row of the table `ledgerline.progress` there.
@@ -65,6 +70,12 @@ struct Progress {
     /// How many columns the sink has given each table that has left the feed.
     #[serde(default)]
     departed: BTreeMap<String, usize>,
+    /// The copy has every change that was published before this time, by the sink's clock.
+    #[serde(default = "now_ms")]
+    current_to_ms: u64,
+    /// Whether a foreign key's action may have changed the copy.
+    #[serde(default)]
+    must_load: bool,
 }
 
 impl Progress {
@@ -102,11 +113,40 @@ impl PostgresSink {
 
     async fn follow(&self, has_connected: &mut bool) -> Result<Infallible> {
         let (store, identity) = snapshot::open(&self.application, &self.config).await?;
-        let feed = Feed::new(&identity, &self.config, store.clone());
         let connected = session::connect(&self.database, self.ca.as_deref()).await;
         let mut client = connected.context("cannot connect to PostgreSQL")?;
         *has_connected = true;
-        let (ledger, mut stored) = ((&store, identity.ledger), self.take_over(&mut client).await?);
+        let stored = self.take_over(&mut client).await?;
+        stored.iter().for_each(|progress| self.reporter.note(progress));
+        let ledger = (&store, identity.ledger);
+        let Err(mut error) = tokio::select! {
+            failed = self.fill(&mut client, (&store, &identity), stored) => failed,
+            never = self.reporter.keep_reporting(&self.config, ledger) => match never {},
+        };
+        if error.is::<ActingKey>() {
+            error = self.distrust_copy(&client).await.err().unwrap_or(error);
+        }
+        let has_ended = !may_pass(&error, true);
+        self.reporter.report_failure(&self.config, ledger, &error, has_ended).await;
+        Err(error)
+    }
+
+    /// Has the next sink load the tables anew, even if the reason is gone by then.
+    async fn distrust_copy(&self, client: &Client) -> Result<()> {
+        let table = self.progress_table();
+        let mark = format!(r#"UPDATE {table} SET state = state::jsonb || '{{"must_load":true}}'"#);
+        Ok(client.batch_execute(&mark).await?)
+    }
+
+    /// Keeps the schema up to date, once this sink has taken it over.
+    async fn fill(
+        &self,
+        client: &mut Client,
+        (store, identity): (&CheckpointStore, &Identity),
+        mut stored: Option<Progress>,
+    ) -> Result<Infallible> {
+        let feed = Feed::new(identity, &self.config, store.clone());
+        let ledger = (store, identity.ledger);
         let widths = stored.as_ref().map(Progress::widths).unwrap_or_default();
         if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
             let copied = other.markers.history.map_or(0, |name| name.history);
@@ -121,15 +161,18 @@ impl PostgresSink {
                 self.schema
             );
         }
-        let mut progress = match stored {
-            Some(progress) if self.has_tables_of(&client, &progress).await? => progress,
-            _ => self.load(&mut client, ledger, &widths).await?,
+        if let Some(progress) = &stored {
+            check_keys(client, &self.names_in(progress)).await?;
+        }
+        let mut progress = match stored.filter(|progress| !progress.must_load) {
+            Some(progress) if self.has_tables_of(client, &progress).await? => progress,
+            _ => self.load(client, ledger, &widths).await?,
         };
         loop {
             tracing::info!("following the change feed after epoch {}", progress.epoch);
-            let Err(error) = self.follow_feed(&mut client, &feed, &mut progress).await;
+            let Err(error) = self.follow_feed(client, &feed, &mut progress).await;
             tracing::warn!("loading the tables anew: {}", error.downcast::<MustLoad>()?);
-            progress = self.load(&mut client, ledger, &progress.widths()).await?;
+            progress = self.load(client, ledger, &progress.widths()).await?;
         }
     }
 
@@ -141,7 +184,18 @@ impl PostgresSink {
     ) -> Result<Infallible> {
         loop {
             let marker = feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES);
-            let marker = keeping_alive(client, marker).await?;
+            let (marker, is_newest) = keeping_alive(client, marker).await?;
+            if is_newest {
+                progress.current_to_ms = now_ms();
+            }
+            let Some(marker) = marker else {
+                check_keys(client, &self.names_in(progress)).await?;
+                let transaction = client.transaction().await?;
+                transaction.batch_execute(NEVER_IDLE).await?;
+                self.lock_own(&transaction, &[]).await?;
+                self.commit(transaction, progress).await?;
+                continue;
+            };
             let tables = (self.tables_at(&marker, progress)?).ok_or_else(|| {
                 MustLoad("the feed was interrupted, or has other tables or columns".into())
             })?;
@@ -163,8 +217,16 @@ impl PostgresSink {
         if client.query_one("SELECT to_regnamespace($1) IS NULL", &[&schema]).await?.get(0) {
             client.batch_execute(&format!("CREATE SCHEMA {schema}")).await?;
         }
-        let columns = "epoch bigint NOT NULL, state text NOT NULL";
+        let columns = "epoch bigint NOT NULL, state text NOT NULL, current_to timestamptz";
         client.batch_execute(&format!("CREATE TABLE IF NOT EXISTS {table} ({columns})")).await?;
+        let existing: Vec<String> = client.query_one(LIST_COLUMNS, &[&table]).await?.try_get(0)?;
+        if !existing.iter().any(|name| name == "current_to") {
+            let mut transaction = client.transaction().await?;
+            transaction.batch_execute(NEVER_IDLE).await?;
+            let action = "ADD current_to timestamptz".into();
+            alter_briefly(&mut transaction, &[Alteration { table: table.clone(), action }]).await?;
+            transaction.commit().await?;
+        }
         // A database that publishes all its tables lets no row be deleted that has no identity.
         let lacks_identity =
             "SELECT relreplident <> 'f' FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
@@ -204,6 +266,11 @@ impl PostgresSink {
 
     fn qualified(&self, table: &str) -> String {
         format!("{}.{}", quoted(&self.schema), quoted(table))
+    }
+
+    /// The qualified names of the copied tables.
+    fn names_in(&self, progress: &Progress) -> Vec<String> {
+        progress.tables.iter().map(|table| self.qualified(&table.name)).collect()
     }
 
     /// Whether all these tables exist, and the sink has created them.
@@ -275,6 +342,7 @@ impl PostgresSink {
             let rows = Rows::of_changes(changes.into_iter().flatten());
             writes.push((Statements::new(&self.schema, table)?, rows));
         }
+        check_keys(&transaction, &self.names_in(progress)).await?;
         apply(&mut transaction, &writes).await?;
         progress.epoch = marker.epoch;
         self.commit(transaction, progress).await
@@ -282,9 +350,14 @@ impl PostgresSink {
 
     async fn commit(&self, transaction: Transaction<'_>, progress: &Progress) -> Result<()> {
         let (table, state) = (self.progress_table(), serde_json::to_string(progress)?);
-        let replace =
-            format!("WITH old AS (DELETE FROM {table}) INSERT INTO {table} VALUES ($1, $2)");
-        transaction.execute(&replace, &[&progress.epoch.0.cast_signed(), &state]).await?;
-        Ok(transaction.commit().await?)
+        let replace = format!(
+            "WITH old AS (DELETE FROM {table}) INSERT INTO {table} (epoch, state, current_to)
+            VALUES ($1, $2, to_timestamp($3::bigint / 1000.0))"
+        );
+        let [epoch, time] = [progress.epoch.0, progress.current_to_ms].map(u64::cast_signed);
+        transaction.execute(&replace, &[&epoch, &state, &time]).await?;
+        transaction.commit().await?;
+        self.reporter.note(progress);
+        Ok(())
     }
 }

@@ -3,9 +3,14 @@
 use anyhow::Result;
 use tokio_postgres::Transaction;
 
-use super::changes::{Rows, apply, is_plain};
-use super::session::alter;
+use super::changes::{Rows, apply};
+use super::session::alter_briefly;
 use super::statements::Statements;
+
+/// Whether the table `$1` has just `$2` columns and no trigger, so that nothing of the user's goes with its
+/// rows. A foreign key counts as a trigger.
+const IS_PLAIN: &str = "SELECT NOT relhastriggers AND relnatts = $2::bigint
+    FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
 
 /// A table that is being loaded. One that exists keeps its indexes, views and grants.
 pub(super) struct Refill<'a> {
@@ -13,31 +18,28 @@ pub(super) struct Refill<'a> {
     /// If its rows are to be updated in place, the table in which the new ones wait, and in how many
     /// arrays.
     scratch: Option<(String, i64)>,
-    /// What is left to alter after the last rows.
-    closing: Vec<String>,
 }
 
 impl<'a> Refill<'a> {
-    /// `existing` are the table's columns, if there is such a table.
+    /// A table that `exists` must be locked against new columns and triggers.
     pub async fn begin(
         transaction: &Transaction<'_>,
         statements: Statements<'a>,
-        existing: Option<&[String]>,
+        exists: bool,
     ) -> Result<Refill<'a>> {
-        let additions = existing.map(|columns| statements.additions(columns));
-        let (mut opening, closing): (Vec<_>, Vec<_>) = additions.into_iter().flatten().unzip();
-        let (columns, mut scratch) = (statements.table.columns().len() - opening.len(), None);
-        opening.push(if existing.is_none() {
+        let columns = statements.table.columns().len() as i64;
+        let mut scratch = None;
+        let opening = if !exists {
             statements.create()
-        } else if is_plain(transaction, &statements.name, columns).await? {
-            // After TRUNCATE, a reader with an older snapshot would find the table empty.
+        } else if transaction.query_one(IS_PLAIN, &[&statements.name, &columns]).await?.get(0) {
+            // TRUNCATE would shut queries out, and one with an older snapshot would find the table empty.
             format!("DELETE FROM ONLY {}", statements.name)
         } else {
             let (name, _) = scratch.insert((statements.scratch_name(), 0));
             format!("CREATE UNLOGGED TABLE {name} (number bigint PRIMARY KEY, json_rows text)")
-        });
-        transaction.batch_execute(&opening.join("; ")).await?;
-        Ok(Refill { statements, scratch, closing })
+        };
+        transaction.batch_execute(&opening).await?;
+        Ok(Refill { statements, scratch })
     }
 
     pub async fn write(&mut self, transaction: &Transaction<'_>, array: String) -> Result<()> {
@@ -56,11 +58,12 @@ impl<'a> Refill<'a> {
         transaction: &mut Transaction<'_>,
         refills: impl Iterator<Item = Refill<'a>>,
     ) -> Result<()> {
-        let (mut waiting, mut alterations) = (Vec::new(), Vec::new());
-        for Refill { statements, scratch, closing } in refills {
+        let mut waiting = Vec::new();
+        let mut renamings = Vec::new();
+        for Refill { statements, scratch } in refills {
+            renamings.extend(statements.reveal_columns());
             let rows = scratch.map(|(scratch, arrays)| Rows::All { scratch, arrays });
             waiting.extend(rows.map(|rows| (statements, rows)));
-            alterations.extend(closing);
         }
         apply(transaction, &waiting).await?;
         for (_, rows) in &waiting {
@@ -68,9 +71,6 @@ impl<'a> Refill<'a> {
                 transaction.batch_execute(&format!("DROP TABLE {scratch}")).await?;
             }
         }
-        for statement in &alterations {
-            alter(transaction, statement).await?;
-        }
-        Ok(())
+        alter_briefly(transaction, &renamings).await
     }
 }

@@ -28,6 +28,15 @@ const SERVER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_se
 /// The same within a transaction.
 pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeout = 45000";
 
+/// Holds for the rows of `pg_trigger` that fire in this session.
+pub(super) const TRIGGER_FIRES: &str = "tgenabled::text IN ('A',
+    CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)";
+/// How long new queries may queue behind the sink's request for a lock. It is below PostgreSQL's usual
+/// `deadlock_timeout`, so that the sink gives way before a query is ended.
+const BRIEF_WAIT: &str = "SET LOCAL statement_timeout = 500";
+const ALTER_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// The session writes as a replica if its user may. Foreign keys and ordinary triggers then do nothing in it.
 pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Client> {
     let mut database = database.clone();
     database.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY);
@@ -49,6 +58,12 @@ pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Clie
             client
         };
         client.batch_execute(SERVER_SETTINGS).await?;
+        match client.batch_execute("SET session_replication_role = replica").await {
+            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                tracing::info!("foreign keys and triggers act in the sink's commits: {error}");
+            }
+            outcome => outcome?,
+        }
         Ok(client)
     };
     timeout(patience, open).await.context(SILENT)?
@@ -89,14 +104,44 @@ pub(super) async fn keeping_alive<T>(
     }
 }
 
-/// Alters tables. PostgreSQL refuses that while one has deferred checks, which are then made first.
-pub(super) async fn alter(transaction: &Transaction<'_>, statements: &str) -> Result<()> {
-    let attempt = format!("SAVEPOINT altering; {statements}; RELEASE altering");
-    let again = format!("ROLLBACK TO altering; SET CONSTRAINTS ALL IMMEDIATE; {statements}");
-    Ok(match transaction.batch_execute(&attempt).await {
-        Err(error) if error.code() == Some(&SqlState::OBJECT_IN_USE) => {
-            transaction.batch_execute(&again).await
+/// A change to a table's definition that reads none of its rows.
+pub(super) struct Alteration {
+    /// Its qualified name.
+    pub table: String,
+    /// What follows that in `ALTER TABLE`.
+    pub action: String,
+}
+
+/// Alters tables at a moment when no query uses them. Queries then wait for the commit, which must follow at once.
+pub(super) async fn alter_briefly(
+    transaction: &mut Transaction<'_>,
+    alterations: &[Alteration],
+) -> Result<()> {
+    if alterations.is_empty() {
+        return Ok(());
+    }
+    let tables = Vec::from_iter(alterations.iter().map(|alteration| alteration.table.as_str()));
+    let tables = tables.join(", ");
+    // Deferred checks may be slow, and autovacuum gives way only to a long wait. Neither holds up queries here.
+    let opening =
+        format!("SET CONSTRAINTS ALL IMMEDIATE; LOCK {tables} IN SHARE UPDATE EXCLUSIVE MODE");
+    transaction.batch_execute(&opening).await?;
+    loop {
+        let attempt = transaction.transaction().await?;
+        attempt.batch_execute(BRIEF_WAIT).await?;
+        let locking = format!("LOCK {tables}; SET LOCAL statement_timeout TO DEFAULT");
+        match attempt.batch_execute(&locking).await {
+            Ok(()) => break attempt.commit().await?,
+            Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => {
+                attempt.rollback().await?;
+            }
+            Err(error) => return Err(error.into()),
         }
-        outcome => outcome,
-    }?)
+        tracing::warn!("waiting for the queries of {tables} to end, in order to add a column");
+        sleep(ALTER_AGAIN_AFTER).await;
+    }
+    for Alteration { table, action } in alterations {
+        transaction.batch_execute(&format!("ALTER TABLE {table} {action}")).await?;
+    }
+    Ok(())
 }

@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use ledgerline_api::erased::{Column, ColumnKind, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::session::Alteration;
+
 /// PostgreSQL silently cuts longer names short.
 const MAX_NAME_BYTES: usize = 63;
 /// No table may have a column of these names.
@@ -35,6 +37,8 @@ pub(super) struct Statements<'a> {
     schema: String,
     pub name: String,
     pub table: &'a TableSchema,
+    /// The columns that a load is adding. Each has a [`hidden_name`] until the commit that fills it.
+    added: Vec<&'a Column>,
 }
 
 impl<'a> Statements<'a> {
@@ -43,7 +47,8 @@ impl<'a> Statements<'a> {
             ensure!(name.len() <= MAX_NAME_BYTES, "`{name}` is too long for a name in PostgreSQL");
         }
         let schema = quoted(schema);
-        Ok(Statements { name: format!("{schema}.{}", quoted(table.name())), schema, table })
+        let name = format!("{schema}.{}", quoted(table.name()));
+        Ok(Statements { name, schema, table, added: Vec::new() })
     }
 
     /// A new name for a table that lasts for part of a transaction.
@@ -58,13 +63,13 @@ impl<'a> Statements<'a> {
 
     /// Whether the ledger says what this column holds.
     pub fn has_column(&self, name: &str) -> bool {
-        self.table.columns().iter().any(|column| name_in_copy(column) == name)
+        self.table.columns().iter().any(|column| self.target(column) == quoted(name))
     }
 
     pub fn create(&self) -> String {
         let define = |column: &Column| {
             let constraint = if column.nullable { "" } else { " NOT NULL" };
-            format!("{} {}{constraint}", target(column), sql_type(column))
+            format!("{} {}{constraint}", self.target(column), sql_type(column))
         };
         format!(
             "CREATE TABLE {} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
@@ -75,20 +80,26 @@ impl<'a> Statements<'a> {
         )
     }
 
-    /// For each column that is not among the `existing` ones, the statement that adds it, and the one
-    /// for when every row has its value.
-    pub fn additions(&self, existing: &[String]) -> Vec<(String, String)> {
+    /// Notes the columns that are not among the `existing` ones, and returns what adds those that no
+    /// earlier load has begun. They allow nulls, as `NOT NULL` would be checked while queries wait.
+    pub fn hide_new_columns(&mut self, existing: &[String]) -> Vec<Alteration> {
         let columns = self.table.columns().iter();
-        let lacking = columns.filter(|column| !existing.contains(&name_in_copy(column)));
-        let add = |column: &Column| {
-            let (table, name, kind) = (&self.name, target(column), sql_type(column));
-            let verb = if column.nullable { "DROP" } else { "SET" };
-            (
-                format!("ALTER TABLE {table} ADD COLUMN {name} {kind}"),
-                format!("ALTER TABLE {table} ALTER {name} {verb} NOT NULL"),
-            )
+        self.added = columns.filter(|column| !existing.contains(&name_in_copy(column))).collect();
+        let lacking = self.added.iter().filter(|column| !existing.contains(&hidden_name(column)));
+        let add = |column: &&Column| Alteration {
+            table: self.name.clone(),
+            action: format!("ADD COLUMN {} {}", self.target(column), sql_type(column)),
         };
         lacking.map(add).collect()
+    }
+
+    /// What gives those columns their names.
+    pub fn reveal_columns(&self) -> Vec<Alteration> {
+        let rename = |column: &&Column| Alteration {
+            table: self.name.clone(),
+            action: format!("RENAME {} TO {}", self.target(column), quoted(&name_in_copy(column))),
+        };
+        self.added.iter().map(rename).collect()
     }
 
     /// Deletes the rows that are in none of the arrays of a `scratch` table.
@@ -107,14 +118,33 @@ impl<'a> Statements<'a> {
         format!(
             "INSERT INTO {} AS target ({}) {}",
             self.name,
-            list(columns, target),
+            self.targets(columns),
             select(columns)
+        )
+    }
+
+    pub fn insert_missing(&self) -> String {
+        format!("{} ON CONFLICT ({}) DO NOTHING", self.insert(), self.key())
+    }
+
+    /// Inserts the rows that have a former self in the table `aside`, from which the `users` columns come.
+    pub fn put_back(&self, aside: &str, users: &[String]) -> String {
+        let targets = self.targets(self.table.columns());
+        let users = Vec::from_iter(users.iter().map(|name| quoted(name)));
+        format!(
+            "INSERT INTO {} ({targets}, {}) OVERRIDING SYSTEM VALUE SELECT fresh.*, former.{} \
+             FROM ({}) AS fresh ({targets}) JOIN {aside} AS former USING ({})",
+            self.name,
+            users.join(", "),
+            users.join(", former."),
+            select(self.table.columns()),
+            self.key()
         )
     }
 
     pub fn upsert(&self) -> String {
         let others = &self.table.columns()[self.table.key_columns().len()..];
-        let updates = list(others, |it| format!("{0} = excluded.{0}", target(it)));
+        let updates = list(others, |column| format!("{0} = excluded.{0}", self.target(column)));
         let action = if others.is_empty() { "NOTHING" } else { "UPDATE SET" };
         format!("{} ON CONFLICT ({}) DO {action} {updates}", self.insert(), self.key())
     }
@@ -129,12 +159,17 @@ impl<'a> Statements<'a> {
     }
 
     pub fn key(&self) -> String {
-        list(self.table.key_columns(), target)
+        self.targets(self.table.key_columns())
     }
-}
 
-pub(super) fn names_of<'a>(tables: &[&'a Statements<'_>]) -> Vec<&'a str> {
-    tables.iter().map(|table| table.name.as_str()).collect()
+    fn targets(&self, columns: &[Column]) -> String {
+        list(columns, |column| self.target(column))
+    }
+
+    fn target(&self, column: &Column) -> String {
+        let is_added = self.added.iter().any(|added| added.name == column.name);
+        quoted(&if is_added { hidden_name(column) } else { name_in_copy(column) })
+    }
 }
 
 fn name_in_copy(column: &Column) -> String {
@@ -142,8 +177,10 @@ fn name_in_copy(column: &Column) -> String {
     format!("{}{suffix}", column.name)
 }
 
-fn target(column: &Column) -> String {
-    quoted(&name_in_copy(column))
+/// Under this name, no query takes a column's nulls for the ledger's values.
+fn hidden_name(column: &Column) -> String {
+    let definition = format!("{} {}", column.name, sql_type(column));
+    format!("ledgerline.loading.{:016x}", xxh3_64(definition.as_bytes()))
 }
 
 /// Selects these columns of the parameter's rows.

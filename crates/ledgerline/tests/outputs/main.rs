@@ -55,13 +55,6 @@ const WAVES: [&[Test]; 4] = [
         ("embedded_readers_outlast_a_restore", None, histories::outlast_a_restore),
         ("the_sink_touches_only_its_own_tables", None, sink::touch_only_its_own_tables),
         ("the_sink_keeps_what_depends_on_an_index", None, sink::keep_what_depends_on_an_index),
-        ("the_sink_honours_foreign_keys_in_a_trade", None, sink::honour_foreign_keys_in_a_trade),
-        ("the_sink_follows_under_random_keys", None, foreign_keys::follow_under_random_keys),
-        (
-            "the_sink_lets_no_key_change_the_ledgers_rows",
-            None,
-            foreign_keys::let_no_key_change_the_ledgers_rows,
-        ),
         (
             "the_sink_spares_a_namesake_in_a_table_that_returns",
             None,
@@ -76,39 +69,35 @@ const WAVES: [&[Test]; 4] = [
         ("a_reader_passes_over_foreign_records", Some(1), other_writers::pass_over_foreign_records),
     ],
     &[
+        ("the_sink_keys_may_be_random", None, foreign_keys::follow_under_random_keys),
         (
-            "the_sink_keys_cascade_through_a_users_table",
+            "the_sink_keys_may_be_deferrable_without_the_privilege",
             None,
-            foreign_keys::cascade_through_a_users_table,
+            foreign_keys::follow_under_deferrable_keys,
         ),
         (
-            "the_sink_keys_are_checked_though_not_valid",
+            "the_sink_keys_are_refused_without_the_privilege",
             None,
-            foreign_keys::check_an_unvalidated_key,
-        ),
-        ("the_sink_keys_stay_if_innocent", None, foreign_keys::drop_no_innocent_key),
-        ("the_sink_keys_leave_deletes_first", None, foreign_keys::delete_first_and_in_order),
-        ("the_sink_keys_act_on_what_is_committed", None, foreign_keys::read_what_is_committed),
-        (
-            "the_sink_keys_delete_nothing_if_inherited",
-            None,
-            foreign_keys::end_at_an_inherited_cascade,
+            foreign_keys::refuse_keys_without_the_privilege,
         ),
         (
-            "the_sink_keys_of_mixed_columns_still_end_it",
+            "the_sink_keys_are_refused_if_they_act_on_the_copy",
             None,
-            foreign_keys::follow_a_key_of_mixed_columns,
+            foreign_keys::refuse_actions_on_the_copy,
         ),
         (
-            "the_sink_keys_still_act_in_the_users_commits",
+            "the_sink_keys_leave_no_damage_in_the_copy",
             None,
-            foreign_keys::outlast_the_users_cascade,
+            foreign_keys::repair_what_a_users_cascade_took,
         ),
+        ("the_sink_keys_take_no_row_of_the_users", None, foreign_keys::leave_the_users_rows_alone),
         (
-            "the_sink_keys_still_take_a_moving_row",
+            "the_sink_fires_only_triggers_for_replicas",
             None,
-            foreign_keys::follow_a_row_whose_parent_goes,
+            foreign_keys::fire_only_triggers_for_replicas,
         ),
+        ("the_sink_lets_queries_run_in_a_reload", None, sink::let_queries_run_in_a_reload),
+        ("the_sink_shows_in_the_status", None, sink::show_in_the_status),
     ],
 ];
 
@@ -241,11 +230,17 @@ fn pay(site: &Site, id: u64, members: Value) {
     assert!(result.contains(r#""applied""#), "{result}");
 }
 
-/// Compares the copy with a new export, once it has reached that epoch, which it returns.
-fn await_equal_copy(site: &Site) -> u64 {
+/// Exports the tables to the folder `now`, and returns their epoch.
+fn export(site: &Site) -> u64 {
     let _ = std::fs::remove_dir_all(site.path("now"));
     site.run(&format!("snapshot export {CONFIG} --out now")).unwrap();
-    let (epoch, rows) = (epoch_of(site, "now"), sorted_rows(&site.path("now"), "accounts"));
+    epoch_of(site, "now")
+}
+
+/// Compares the copy with a new export, once it has reached that epoch, which it returns.
+fn await_equal_copy(site: &Site) -> u64 {
+    let epoch = export(site);
+    let rows = sorted_rows(&site.path("now"), "accounts");
     eventually("the copy equals the export", || {
         copied_epoch(site).filter(|copied| *copied >= epoch)?;
         let copy = site.sql("SELECT id || ',' || balance FROM bank.accounts ORDER BY 1").ok()?;

@@ -75,15 +75,21 @@ pub fn touch_only_its_own_tables(site: &Site) {
     site.control_postgres("stop");
 }
 
+/// Fails any change of a copied table's definition that does not come from `psql`.
 pub const FORBID_ALTERING: &str = "
-    CREATE FUNCTION bank.forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'altered'; END $$;
-    CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN tag IN ('ALTER TABLE') EXECUTE FUNCTION bank.forbid()";
+    CREATE FUNCTION bank.forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF current_setting('application_name') <> 'psql' AND current_query() NOT LIKE '%.progress%'
+        THEN RAISE 'altered'; END IF; END $$;
+    CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN tag IN ('ALTER TABLE', 'DROP INDEX')
+        EXECUTE FUNCTION bank.forbid();
+    ALTER EVENT TRIGGER forbid ENABLE ALWAYS";
 
 const AS_AN_EARLIER_RELEASE: &str = r#"
     ALTER TABLE bank.accounts ADD note text; UPDATE bank.accounts SET note = 'kept';
+    ALTER TABLE bank."ledgerline.progress" DROP IF EXISTS current_to;
     UPDATE bank."ledgerline.progress" SET state = regexp_replace(
         replace(state, '"format":2', '"format":1,"created":["accounts"]'),
-        ',"(founder|history|is_estimate)":[^,}]*', '', 'g');
+        ',"(founder|history|is_estimate|current_to_ms|must_load)":[^,}]*', '', 'g');
     DO $$ DECLARE own record; BEGIN
         FOR own IN SELECT oid, conname, conrelid FROM pg_constraint WHERE conname LIKE 'ledgerline.%' LOOP
             EXECUTE format('ALTER TABLE %s RENAME CONSTRAINT %I TO key%s',
@@ -124,66 +130,6 @@ pub fn keep_what_depends_on_an_index(site: &Site) {
     }
     assert!(site.sql("INSERT INTO sums VALUES (-1)").unwrap_err().contains("known"));
     assert_eq!(site.sql("SELECT count(*) FROM pg_index WHERE indisreplident").unwrap(), "1");
-    site.control_postgres("stop");
-}
-
-/// The table `excluded` has the last payment's amount, which is to be some account's balance.
-const FOREIGN_KEYS: &str = "ALTER TABLE bank.accounts ADD UNIQUE (balance);
-    ALTER TABLE bank.excluded ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)
-        DEFERRABLE INITIALLY DEFERRED;
-    CREATE TABLE tags (
-        follows bigint REFERENCES bank.accounts (balance) ON UPDATE CASCADE ON DELETE CASCADE,
-        forgets bigint REFERENCES bank.accounts (balance) ON UPDATE SET NULL ON DELETE SET NULL,
-        forbids bigint REFERENCES bank.accounts (balance) ON UPDATE RESTRICT);
-    INSERT INTO tags VALUES (99, 99, 103), (103, 103, 103)";
-
-pub fn honour_foreign_keys_in_a_trade(site: &Site) {
-    site.start(&format!("{FEED},excluded"));
-    site.start_postgres();
-    // Every account gets a balance of its own.
-    for pair in (0..ACCOUNTS / 2).filter(|pair| *pair != 1) {
-        pay(site, 100 + pair, json!({ "from": 2 * pair, "to": 2 * pair + 1, "amount": pair + 1 }));
-    }
-    pay(site, 0, json!({ "from": 2, "to": 3, "amount": 50 }));
-    let trade = |id, from: u64| {
-        pay(site, id, json!({ "from": from, "to": 1 - from, "amount": 2, "memo": "" }));
-    };
-    let tags_after_a_run = || {
-        let _sink = site.spawn(&site.sink());
-        await_equal_copy(site);
-        site.sql("TABLE tags ORDER BY 1").unwrap()
-    };
-    let sink = site.spawn(&site.sink());
-    await_equal_copy(site);
-    drop(sink);
-    eventually("the keys are added", || site.sql(FOREIGN_KEYS).ok());
-
-    // The deferred key holds only once both tables have their changes.
-    trade(1, 1);
-    pay(site, 2, json!({ "from": 2, "to": 3, "amount": 25 }));
-    assert_eq!(tags_after_a_run(), "101||103\n103|103|103");
-
-    // The same in a reload, which also deletes a row.
-    let stray = r#"INSERT INTO bank.accounts VALUES (777, 7); INSERT INTO tags VALUES (7), (104);
-        UPDATE tags SET forgets = 7 WHERE follows = 104; DROP TABLE bank."ledgerline.progress""#;
-    site.sql(stray).unwrap();
-    trade(3, 0);
-    assert_eq!(tags_after_a_run(), "99||103\n103|103|103\n104||");
-    assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE contype = 'f'").unwrap(), "4");
-
-    // Keys that are checked at once also hold only after both tables' changes.
-    let add = "ADD FOREIGN KEY (balance) REFERENCES bank.accounts (balance)";
-    site.sql(&format!("ALTER TABLE bank.excluded {add}, {add} DEFERRABLE")).unwrap();
-    pay(site, 5, json!({ "from": ACCOUNTS - 1, "to": 2, "amount": 50 }));
-    // A cascade into their parent does not keep them from being put off.
-    let cascade = "cascades FOREIGN KEY (id) REFERENCES bank.accounts ON DELETE CASCADE";
-    site.sql(&format!("ALTER TABLE bank.accounts ADD CONSTRAINT {cascade}")).unwrap();
-    tags_after_a_run();
-    assert_eq!(site.sql("SELECT count(*) FROM pg_constraint WHERE condeferrable").unwrap(), "2");
-
-    site.sql("UPDATE tags SET forbids = 99").unwrap();
-    trade(4, 1);
-    assert!(site.run(&site.sink()).unwrap_err().contains("tags_forbids_fkey"));
     site.control_postgres("stop");
 }
 
@@ -232,7 +178,12 @@ pub fn spare_a_namesake_in_a_table_that_returns(site: &Site) {
         let settings = fs::read_to_string(&file).unwrap();
         let old = settings.lines().find(|line| line.starts_with("tables = ")).unwrap();
         fs::write(&file, settings.replace(old, &format!("tables = {tables:?}"))).unwrap();
-        site.run(&format!("layout apply {CONFIG}")).unwrap();
+        let refusal = site.run(&format!("layout apply {CONFIG}")).unwrap_err();
+        assert!(
+            refusal.contains(".changes`") && refusal.contains("--accept-data-loss"),
+            "{refusal}"
+        );
+        site.run(&format!("layout apply {CONFIG} --accept-data-loss")).unwrap();
     };
     for (id, table) in (1..).zip(["sessions", "excluded"]) {
         feed(&["memos", table]);
@@ -262,7 +213,94 @@ const HOLD_LOADS: &str = "CREATE TABLE gate ();
     CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         WHILE NOT EXISTS (TABLE gate) LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN NULL; END $$;
     CREATE TRIGGER hold AFTER DELETE ON bank.accounts EXECUTE FUNCTION hold();
+    ALTER TABLE bank.accounts ENABLE ALWAYS TRIGGER hold;
     DROP TABLE bank.memos";
+
+fn await_held_load(site: &Site) {
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    eventually("the load is held", || site.sql(sleepers).ok().filter(|count| count == "1"));
+}
+
+pub fn let_queries_run_in_a_reload(site: &Site) {
+    site.start("--change-feed accounts,memos");
+    site.start_postgres();
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    // As if a new version had added `balance`. The ledger lacks the account 777.
+    site.sql(
+        r#"UPDATE bank."ledgerline.progress" SET state = replace(state, '"columns":2', '"columns":1');
+        ALTER TABLE bank.accounts DROP balance; INSERT INTO bank.accounts VALUES (777);
+        CREATE VIEW ids AS SELECT id FROM bank.accounts; CREATE INDEX mine ON bank.accounts ((-id));
+        CREATE ROLE reader; GRANT SELECT ON bank.accounts TO reader"#,
+    )
+    .unwrap();
+    site.sql(HOLD_LOADS).unwrap();
+    let query = |text: &str| {
+        let rows = site.sql(&format!("SET lock_timeout = '10s'; {text}"))?;
+        Ok::<_, String>(rows.trim_start_matches("SET\n").to_owned())
+    };
+    let sink = site.spawn(&site.sink());
+    await_held_load(site);
+    assert_eq!(query("SELECT count(*) FROM ids"), Ok((ACCOUNTS + 1).to_string()));
+    assert!(query("SELECT balance FROM bank.accounts").unwrap_err().contains("does not exist"));
+
+    // The next sink finishes the reload. It waits for a long query, and other queries do not.
+    drop(sink);
+    let _sink = site.spawn(&site.sink());
+    let long_query = "DO $$ BEGIN PERFORM count(*) FROM ids;
+        WHILE (SELECT count(*) FROM gate) < 2 LOOP PERFORM pg_sleep(0.1); END LOOP; END $$";
+    std::thread::scope(|scope| {
+        scope.spawn(|| site.sql(long_query).unwrap());
+        let holders = "SELECT 1 FROM pg_locks WHERE relation = 'ids'::regclass";
+        eventually("the query runs", || site.sql(holders).ok().filter(|rows| !rows.is_empty()));
+        site.sql("INSERT INTO gate DEFAULT VALUES").unwrap();
+        await_log(site, "waiting for the queries");
+        let count = query("SELECT count(*) FROM ids");
+        site.sql("INSERT INTO gate DEFAULT VALUES").unwrap();
+        assert_eq!(count, Ok((ACCOUNTS + 1).to_string()));
+    });
+    await_equal_copy(site);
+    let kept = "SELECT count(*), has_table_privilege('reader', 'bank.accounts', 'SELECT'),
+        to_regclass('bank.mine') FROM ids";
+    assert_eq!(site.sql(kept).unwrap(), format!("{ACCOUNTS}|t|bank.mine"));
+    assert_eq!(site.sql("SELECT * FROM bank.accounts WHERE id = 0").unwrap(), "0|100");
+    site.control_postgres("stop");
+}
+
+pub fn show_in_the_status(site: &Site) {
+    site.start(FEED);
+    site.start_postgres();
+    let await_status = |wanted: &dyn Fn(&str) -> bool| {
+        let status = || site.run(&format!("status {CONFIG}")).ok();
+        eventually("the status says so", || status().filter(|status| wanted(status)))
+    };
+    let metrics = || site.http.get(site.url("/metrics").unwrap()).send().unwrap().text().unwrap();
+    let mut sink = site.spawn(&format!("{} --name reports", site.sink()));
+    await_status(&|status| status.contains("The sink reports lags"));
+    await_equal_copy(site);
+    assert!(metrics().contains(r#"ledgerline_sink_lag_seconds{sink="reports"}"#));
+    assert!(!metrics().contains("sink_behind"));
+
+    // The time goes on while the ledger is idle.
+    let now = site.sql("SELECT now()").unwrap();
+    let is_later = format!(r#"SELECT current_to > '{now}' FROM bank."ledgerline.progress""#);
+    eventually("the time moves", || site.sql(&is_later).ok().filter(|answer| answer == "t"));
+
+    let constraint = "ALTER TABLE bank.accounts ADD CONSTRAINT modest CHECK (balance <= 100)";
+    site.sql(constraint).unwrap();
+    pay(site, 0, json!({}));
+    eventually("the sink ends", || sink.0.try_wait().unwrap());
+    let status = await_status(&|status| status.contains("the sink reports has ended"));
+    assert!(status.contains("modest") && metrics().contains("sink_behind"), "{status}");
+
+    let forget = |name: &str| site.run(&format!("sink forget {CONFIG} {name}"));
+    assert!(forget("other").unwrap_err().contains("reports"));
+    forget("reports").unwrap();
+    await_status(&|status| !status.contains("sink"));
+    assert!(!metrics().contains("sink_behind"));
+    site.control_postgres("stop");
+}
 
 pub fn outlast_the_retention_in_a_load(site: &Site) {
     site.start("--change-feed accounts,memos");
@@ -276,8 +314,7 @@ pub fn outlast_the_retention_in_a_load(site: &Site) {
     drop(sink);
     site.sql(HOLD_LOADS).unwrap();
     let _sink = site.spawn(&site.sink());
-    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    eventually("the load is held", || site.sql(sleepers).ok().filter(|count| count == "1"));
+    await_held_load(site);
     pay(site, 1, json!({}));
     let mut keys = 2..;
     for table in ["accounts", "memos"] {

@@ -94,8 +94,9 @@ async fn start(
     }
 }
 
-/// Until a node knows of the backup, it would trim the order log and archive nothing.
-async fn prompt_nodes(config: &Config, store: &CheckpointStore) -> Result<()> {
+/// Has every node look for new reports, and waits until all have heard. Until a node knows of a backup, it
+/// would trim the order log and archive nothing.
+pub async fn prompt_nodes(config: &Config, store: &CheckpointStore) -> Result<()> {
     let identity = patiently(|| store.current_identity()).await?;
     let client =
         config.security.client(Role::Admin)?.default_headers(addressed_to(identity.ledger));

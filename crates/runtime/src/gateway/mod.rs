@@ -127,6 +127,7 @@ pub struct Gateway {
     pub(crate) disk: Arc<DiskTroubles>,
     pub(crate) schemas: crate::schemas::SchemaTroubles,
     pub(crate) backups: Arc<crate::backup::Backups>,
+    pub(crate) sinks: crate::status::SinkWatch,
     stored: StoredAnswers,
     pub(crate) clocks: Clocks,
     /// The ledger's settings, as the node last saw them.
@@ -178,6 +179,7 @@ impl Gateway {
             window: Arc::default(),
             disk: Arc::default(),
             backups: Arc::default(),
+            sinks: Default::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             settings: Mutex::default(),
@@ -231,9 +233,10 @@ impl Gateway {
         }
     }
 
-    /// Has the node look for a proposed reconfiguration or its verdict now, and for a new backup.
+    /// Has the node look for a proposed reconfiguration or its verdict now, and for a new backup or sink.
     pub fn prompt(&self) {
         self.backups.prompt();
+        self.sinks.prompt();
         self.prompt.notify_one();
     }
 
@@ -396,6 +399,7 @@ impl Gateway {
         status.alerts.extend(self.settings_alert.lock().clone());
         self.disk.describe(&mut status);
         self.backups.describe(&mut status);
+        self.sinks.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {

@@ -27,6 +27,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_kafka(&status.kafka, &mut registry);
     add_outputs(status, &mut registry);
     add_backups(status, &mut registry);
+    add_sinks(status, &mut registry);
     add_common(&status.alerts, &mut registry);
     let node = Gauges::default();
     let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
@@ -139,6 +140,18 @@ fn add_backups(status: &Status, registry: &mut Registry) {
     registry.register(
         "backup_lag_seconds",
         "How much of the ledger's past a backup may lack",
+        lags,
+    );
+}
+
+fn add_sinks(status: &Status, registry: &mut Registry) {
+    let lags = Gauges::default();
+    for sink in &status.sinks {
+        lags.get_or_create(&vec![("sink", label(&sink.name))]).set(sink.lag_ms as f64 / 1000.0);
+    }
+    registry.register(
+        "sink_lag_seconds",
+        "How much of the ledger's past a sink's copy may lack",
         lags,
     );
 }

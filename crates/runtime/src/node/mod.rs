@@ -198,6 +198,7 @@ impl Node {
             outcome = self.run_unless_replaced(&ledger, stopping) => outcome,
             never = samples.keep_in(store), if !self.only_replays => match never {},
             never = self.gateway.backups.watch(store), if !self.only_replays => match never {},
+            never = self.gateway.sinks.watch(store), if !self.only_replays => match never {},
         };
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();

@@ -9,6 +9,7 @@ mod flow;
 mod groups;
 mod order_log;
 mod overview;
+mod sinks;
 mod spares;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,8 @@ pub use self::groups::{CommittedOffsets, GroupLag, GroupLags, TopicLag};
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview, LogServerStatus};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
+pub use self::sinks::SinkStatus;
+pub(crate) use self::sinks::SinkWatch;
 pub use self::zones::ZoneOverview;
 use crate::gateway::WindowReport;
 use crate::listener::ListenerReport;
@@ -90,6 +93,9 @@ pub struct Status {
     /// How far the ledger's backups reach.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<crate::backup::BackupStatus>,
+    /// How far the sinks' copies of the tables are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sinks: Vec<SinkStatus>,
     /// What a backup's follower needs to renew this node's lease, if the ledger has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<crate::backup::LeaseRequest>,
@@ -145,6 +151,7 @@ impl Status {
             topic_starts: BTreeMap::new(),
             output_records: BTreeMap::new(),
             backups: Vec::new(),
+            sinks: Vec::new(),
             lease: None,
             sources: Vec::new(),
             kafka: KafkaTimes::default(),

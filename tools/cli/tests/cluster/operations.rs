@@ -90,6 +90,8 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let names = names.filter(|name| !name.starts_with("ledgerline_listener_"));
     // Nor has it a backup, whose metric the suite `backup` looks for.
     let names = names.filter(|&name| name != "ledgerline_backup_lag_seconds");
+    // Nor has it a sink, whose metric the suite `outputs` looks for.
+    let names = names.filter(|&name| name != "ledgerline_sink_lag_seconds");
     // Nor has it outputs, whose metric checks/operations/units.py looks for.
     let names = names.filter(|&name| name != "ledgerline_output_records_total");
     let missing = BTreeSet::from_iter(names.filter(|it| !metrics.contains(&format!("\n{it}"))));

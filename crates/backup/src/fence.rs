@@ -32,7 +32,7 @@ const STORE_CLOCK_SLACK_MS: u64 = 2_000;
 /// The backup's location answers, but not with the backup.
 #[derive(Debug, thiserror::Error)]
 #[error("{0} no longer shows this backup; check its mount, or the route to its bucket")]
-pub(crate) struct Absent(String);
+pub(crate) struct Absent(pub String);
 
 /// A ledger must stop, because one of its backups is fenced.
 #[derive(Clone, Debug, thiserror::Error)]

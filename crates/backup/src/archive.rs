@@ -40,7 +40,7 @@ fn folder(lane: LaneId) -> String {
 
 /// Oldest first.
 async fn pieces(files: &Files, lane: LaneId) -> Result<Vec<Piece>> {
-    let pieces = files.list(&folder(lane)).await?.into_iter().filter_map(|object| {
+    let pieces = files.once().list(&folder(lane)).await?.into_iter().filter_map(|object| {
         let (from, to) = object.stem().split_once('-')?;
         let offsets = from.parse().ok()?..to.parse().ok()?;
         Some(Piece { offsets, path: object.path, bytes: object.bytes })
@@ -62,7 +62,7 @@ pub async fn shed(files: &Files, reports: &[Report], lane: LaneId) -> Result<boo
     let needed = reports.iter().map(|report| lacks_from(report, lane)).min().unwrap_or(i64::MAX);
     let (kept, spent): (Vec<_>, Vec<_>) =
         pieces(files, lane).await?.into_iter().partition(|piece| piece.offsets.end >= needed);
-    files.delete(spent.into_iter().map(|piece| piece.path).collect()).await?;
+    files.once().delete(spent.into_iter().map(|piece| piece.path).collect()).await?;
     Ok(!kept.is_empty())
 }
 
@@ -160,7 +160,7 @@ async fn archived(
         }
         let (files, from) = (files.clone(), std::mem::replace(&mut next, offsets.end));
         reads.push(async move {
-            let mut records = decode(&files.get(&path).await?).map_err(|error| {
+            let mut records = decode(&files.once().get(&path).await?).map_err(|error| {
                 tracing::warn!("{} is damaged: {error}", files.locate(&path));
                 ReadError::Trimmed { lane: lane.0, first: offsets.end }
             })?;

@@ -50,7 +50,7 @@ pub struct Replaced {
 impl Replaced {
     /// That of the ledger in `store`, whose backup at `url` is fenced.
     pub fn new(store: &CheckpointStore, url: &str) -> Replaced {
-        Replaced { url: url.into(), report: store.files().locate(&report_path(url)) }
+        Replaced { url: url.into(), report: store.files().locate_both(&report_path(url)) }
     }
 
     /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that

@@ -40,7 +40,7 @@ impl Heir {
              restore a copy, name its moment with --epoch or --at. If that ledger has answered \
              nobody and never will, delete {}, and repeat this command",
             self.store,
-            files.locate(IN_BACKUP)
+            files.locate_both(IN_BACKUP)
         );
         Ok(())
     }

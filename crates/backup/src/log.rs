@@ -44,7 +44,7 @@ impl Backup {
         first: Epoch,
     ) -> Result<Chunk, CheckpointStoreError> {
         let path = chunk_path(stretch, first);
-        let chunk = Chunk::decode(&self.files.get(&path).await?);
+        let chunk = Chunk::decode(&self.files.once().get(&path).await?);
         let chunk = chunk.map_err(|error| self.files.corrupt(&path, error))?;
         let head = &chunk.head;
         match (head.ledger, head.stretch, head.first) == (self.ledger(), stretch, first) {
@@ -55,7 +55,7 @@ impl Backup {
 
     /// The first epochs of the chunks under a folder, in order.
     pub(crate) async fn chunks_in(&self, folder: &str) -> Result<Vec<Epoch>> {
-        let listed = self.files.list(folder).await?;
+        let listed = self.files.once().list(folder).await?;
         Ok(listed.iter().filter_map(|object| object.stem().parse().ok()).map(Epoch).collect())
     }
 

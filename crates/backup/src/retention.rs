@@ -53,8 +53,8 @@ impl Backup {
     pub(crate) async fn sweep(&self, grace: Duration) -> Result<()> {
         let newest = self.files.list(POINTS).await?.iter().map(|object| object.written).max();
         let stale = newest.and_then(|it| it.checked_sub(grace)).unwrap_or(SystemTime::UNIX_EPOCH);
-        let mut listed = self.files.list(DATA).await?;
-        listed.extend(self.files.list(INDEXES).await?);
+        let mut listed = self.files.once().list(DATA).await?;
+        listed.extend(self.files.once().list(INDEXES).await?);
         let points = self.points().await?;
         let Some(&oldest) = points.first() else { return Ok(()) };
 
@@ -77,10 +77,10 @@ impl Backup {
         doomed.extend(self.chunks_before(&chunk_path(oldest.stretch, log_from)).await?);
         let folders = doomed.iter().filter_map(|path| Some(path.rsplit_once('/')?.0.to_owned()));
         let folders = BTreeSet::from_iter(folders);
+        self.files.once().delete(doomed).await?;
         for number in self.stretches().await?.into_iter().filter(|&it| it < oldest.stretch) {
-            doomed.extend([reach_path(number), stretch_path(number)]);
+            self.files.delete(vec![reach_path(number), stretch_path(number)]).await?;
         }
-        self.files.delete(doomed).await?;
         for folder in folders {
             self.files.tidy(&folder, stale).await?;
         }
@@ -92,7 +92,7 @@ impl Backup {
         let (mut chunks, is_early) = (Vec::new(), |path: &String| path.as_str() < end);
         for stretch in self.files.list_folders("log").await?.into_iter().filter(is_early) {
             for folder in self.files.list_folders(&stretch).await?.into_iter().filter(is_early) {
-                let listed = self.files.list(&folder).await?;
+                let listed = self.files.once().list(&folder).await?;
                 chunks.extend(listed.into_iter().map(|object| object.path).filter(is_early));
             }
         }

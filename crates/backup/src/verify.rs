@@ -1,6 +1,7 @@
 //! Reading everything that some moment needs, against its checksums.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -11,12 +12,14 @@ use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Build, Epoch};
 
 use crate::log::chunk_path;
-use crate::points::{INDEXES_AT_ONCE, PointName, documents_paths};
+use crate::points::{INDEXES_AT_ONCE, POINTS, PointName, documents_paths};
 use crate::stretches::{Reach, reach_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
 /// So many points may be written while one follower copies a checkpoint.
 const RIVAL_POINTS: usize = 4;
+/// A follower takes less than this from one copy of a document to the other.
+const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
 
 /// What reading a whole backup has shown.
 #[derive(Default)]
@@ -92,14 +95,36 @@ impl Check<'_> {
             if used.contains(&number) || reach.is_ok() {
                 let named = self.note(reach.map_err(Into::into))?.and_then(|reach| reach.point);
                 let named = backup.fence().map(|fence| fence.point).or(named);
-                expected.extend(named.filter(|name| Some(name) > points.last()));
+                expected.extend(named.filter(|name| Some(name) >= points.last()));
             }
         }
+        self.copies(&expected).await?;
         // A follower may have written one since they were listed.
         let now = backup.points().await?;
         for lost in expected.iter().filter(|it| !points.contains(it) && !now.contains(it)) {
             if !self.was_let_go(*lost, &points).await {
                 self.note::<()>(Err(backup.files.missing(&lost.path()).into()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks at both copies of each document. `expected` are the points that later documents name.
+    async fn copies(&mut self, expected: &[PointName]) -> Result<()> {
+        let files = &self.backup.files;
+        let mut flaws = files.flawed_copies().await?;
+        if !flaws.is_empty() {
+            // A follower may be between the two writes of one.
+            let first = HashSet::<_>::from_iter(flaws.into_iter().map(|(path, _)| path));
+            tokio::time::sleep(SECOND_LOOK_AFTER).await;
+            flaws = files.flawed_copies().await?;
+            flaws.retain(|(path, _)| first.contains(path));
+        }
+        for (path, error) in flaws {
+            // A follower that was killed may have half written or half deleted any other point.
+            let is_named = expected.iter().any(|name| name.path() == path);
+            if is_named || !path.starts_with(POINTS) || !error.is_missing() {
+                self.note::<()>(Err(error.into()))?;
             }
         }
         Ok(())

@@ -80,7 +80,7 @@ impl CheckpointStore {
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await?;
         if trusted.is_some() && !self.is_halted_for_order_log().await? {
-            self.objects.delete(vec![HALTED.into()]).await?;
+            self.objects.once().delete(vec![HALTED.into()]).await?;
         }
         Ok(unchanged)
     }

@@ -84,7 +84,7 @@ impl CheckpointStore {
             return Err(CheckpointStoreError::Refused(format!(
                 "{} is lost. Restore it from a backup, or delete {}, and try again",
                 self.objects.locate(&path),
-                self.objects.locate(&finding),
+                self.objects.locate_both(&finding),
             )));
         }
         if self.objects.create(&path, case.clone()).await? != case {

@@ -114,21 +114,13 @@ impl CheckpointStore {
     /// As [`Self::current_identity`], once the manifests are [mended](Self::mend_manifests). No replica
     /// can run in a configuration whose successor has batches in the order log.
     pub async fn identity_to_run(&self) -> Result<Identity> {
-        let mut configuration = self.mend_manifests().await?.configuration;
-        if self.proposal_after(configuration).await.is_ok_and(|next| next.is_some())
-            && self.put_back_lost_documents().await?
-        {
-            configuration = self.mend_manifests().await?.configuration;
-        }
-        self.identity_in(configuration).await
+        self.identity_in(self.mend_manifests().await?.configuration).await
     }
 
     /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
     /// running `configuration`'s, and refuse its format.
     pub async fn raise_format(&self, configuration: u32) -> Result<()> {
-        if self.objects.raise_format(IDENTITY).await? {
-            self.copy_documents(true).await?;
-        }
+        self.objects.raise_format(IDENTITY).await?;
         // Reading an identity renews its spare, which must not bring the earlier format back.
         self.identity_in(0).await?;
         if configuration > 0 {

@@ -96,7 +96,7 @@ impl DataFile {
     }
 
     async fn read_at(&self, path: &str, from: &Files) -> Result<Bytes> {
-        let (file, bytes) = (self.clone(), from.get(path).await?);
+        let (file, bytes) = (self.clone(), from.once().get(path).await?);
         let checked = spawn_blocking(move || file.check(&bytes).map(|()| bytes)).await;
         checked.map_err(|problem| from.corrupt(&self.path, problem))
     }
@@ -219,7 +219,7 @@ impl CheckpointStore {
 
     /// When a kept checkpoint was completed, by the store's clock.
     pub async fn completed_at(&self, epoch: Epoch) -> Result<SystemTime> {
-        let (listed, path) = (self.objects.list(MANIFESTS).await?, manifest_path(epoch));
+        let (listed, path) = (self.objects.once().list(MANIFESTS).await?, manifest_path(epoch));
         let own = listed.iter().find(|object| object.path == path);
         own.map(|object| object.written).ok_or_else(|| self.objects.missing(&path))
     }
@@ -266,7 +266,7 @@ impl CheckpointStore {
         store.put_documents(documents).await?;
         store.forget_other_locations().await?;
         let manifest = &contents.manifest;
-        store.objects.put(&manifest_path(manifest.epoch()), document::encode(manifest)).await?;
+        store.objects.once().put(&manifest_path(manifest.epoch()), document::encode(manifest)).await?;
         Ok(store)
     }
 

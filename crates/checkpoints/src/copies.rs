@@ -1,65 +1,52 @@
-//! Second copies, so that losing any one object neither stops a ledger nor makes it forget a decision.
+//! Whatever is written here is stored twice, so that no one lost or damaged object undoes a decision.
 //!
 //! ```text
-//! copies/PATH       of a document
+//! copies/PATH       of anything that is written by `put` or `create`
 //! data/SLOTS/*.copy of a file of results, keys or topics, which is collected together with it
 //! ```
 //!
-//! The original always counts, and it alone settles a conditional write. A copy is written after
-//! its original was created, and deleted before it. So a copy without an original shows a loss.
+//! The original counts whenever it is whole. Its copy is written before it, and deleted before it.
+//! So a reader that has seen an original can lose it and still finds nothing older, and a writer that
+//! dies halfway leaves only a write or a deletion that may yet take effect.
 //!
-//! A reader would take a lost *decision* for one that was never made, so it asks for the copy too.
-//! The *indexes* of parts and layers are found by listing, and are put back by a node that misses one.
+//! Bulk data, and hints that decide nothing, are written through [`Objects::once`].
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
+use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::objects::{Objects, REQUESTS_AT_ONCE};
-use super::{
-    CONFIGURATIONS, CheckpointStore, IDENTITY, LAYERS, ORDER_LOG, PARTS, POISON, Result, document,
-};
+use super::objects::{Listed, Objects};
+use super::{Result, document};
 
-const COPIES: &str = "copies";
+pub(super) const COPIES: &str = "copies";
 
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Decision,
-    Index,
+/// What a view of the store does about second copies.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Copies {
+    /// It keeps them, and a read puts back an original that is lost or damaged.
+    #[default]
+    KeptAndPutBack,
+    /// It keeps them, and a read writes nothing.
+    Kept,
+    /// It sees and changes only the originals.
+    Ignored,
 }
 
-/// The documents that have a copy, by their top folder and the ends of their paths.
-const COPIED: [(&str, &[&str], Kind); 12] = [
-    ("", &[IDENTITY, ORDER_LOG, "losses.json", "final.json", "all-published.json"], Kind::Decision),
-    (CONFIGURATIONS, &[".proposal.json", ".verdict.json", ".indexing.json"], Kind::Decision),
-    (POISON, &[".case.json", ".finding.json"], Kind::Decision),
-    ("answers", &["/accepted.json"], Kind::Decision),
-    ("created", &[".json"], Kind::Decision),
-    ("old-gaps", &[".json"], Kind::Decision),
-    ("ended-timelines", &[".json"], Kind::Decision),
-    ("foundings", &[".json"], Kind::Decision),
-    ("locations", &[""], Kind::Decision),
-    ("moves", &[""], Kind::Decision),
-    (PARTS, &[".json"], Kind::Index),
-    (LAYERS, &[".json"], Kind::Index),
-];
-
-fn folder_of(path: &str) -> &str {
-    path.split_once('/').map_or("", |(folder, _)| folder)
-}
-
-fn kind_of(path: &str) -> Option<Kind> {
-    let (_, endings, kind) = COPIED.iter().find(|(folder, ..)| *folder == folder_of(path))?;
-    endings.iter().any(|ending| path.ends_with(ending)).then_some(*kind)
-}
-
-/// Where the copy of a document, or of a folder of them, lies.
+/// Where the copy of an object, or of a folder of them, lies.
 pub(super) fn copy_of(path: &str) -> String {
     format!("{COPIES}/{path}")
+}
+
+/// The path of the object whose copy lies here.
+pub(super) fn original_of(copy: &str) -> Option<&str> {
+    copy.strip_prefix(COPIES)?.strip_prefix('/')
+}
+
+pub(super) fn folder_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
 /// A file under `data/`, and its copy.
@@ -68,39 +55,113 @@ pub(super) fn copies_of(path: &str) -> [String; 2] {
 }
 
 impl Objects {
+    /// The same store, in which each object is stored once. That is only for bulk data, for what can
+    /// be made again, and for what operators delete by hand.
+    pub fn once(&self) -> Objects {
+        self.with_copies(Copies::Ignored)
+    }
+
     /// A whole object, or `None` if there is none.
     pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
-        match self.get_one(path).await? {
-            None if kind_of(path) == Some(Kind::Decision) => self.put_back(path).await,
-            found => Ok(found),
+        let original = self.get_one(path).await?;
+        if self.copies == Copies::Ignored || original.as_deref().is_some_and(document::is_whole) {
+            return Ok(original);
         }
+        let copy = self.get_one(&copy_of(path)).await?;
+        let Some(copy) = copy.filter(|copy| stands_in(copy, original.as_ref())) else {
+            return Ok(original);
+        };
+        if self.copies == Copies::KeptAndPutBack {
+            match self.impatient().put_back(path).await {
+                Ok(found) => return Ok(found),
+                // The reader may have no right to write.
+                Err(error) => tracing::debug!(%error, "cannot put a copy back"),
+            }
+        }
+        self.settle(&copy_of(folder_of(path))).await.map(|()| Some(copy))
     }
 
     /// Writes an object durably, all or nothing.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        if self.copies == Copies::Ignored {
+            return self.put_one(path, bytes).await;
+        }
+        self.put_one(&copy_of(path), bytes.clone()).await?;
         self.put_one(path, bytes.clone()).await?;
-        self.write_copy(path, bytes).await
+        // A rival may have written the two in another order.
+        match self.get_one(&copy_of(path)).await? {
+            Some(copy) if copy != bytes => self.renew_copy(path).await,
+            _ => Ok(()),
+        }
     }
 
     /// Writes an object unless there is one, and returns what it then holds.
     ///
     /// Callers compare contents, since a retried request can collide with its own first try.
-    pub async fn create(&self, path: &str, mut bytes: Bytes) -> Result<Bytes> {
-        if kind_of(path) == Some(Kind::Decision) {
-            bytes = self.get_one(&copy_of(path)).await?.unwrap_or(bytes);
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
+        if self.copies == Copies::Ignored {
+            return self.create_one(path, bytes).await;
         }
-        let first = self.create_one(path, bytes).await?;
-        self.write_copy(path, first.clone()).await.map(|()| first)
+        // An original may lack its copy, whose place a rival's proposal must not take.
+        if self.get_one(path).await?.is_some()
+            && let Some(found) = self.get(path).await?
+        {
+            return self.settle(folder_of(path)).await.map(|()| found);
+        }
+        let first = self.create_one(&copy_of(path), bytes).await?;
+        let stored = self.create_one(path, first.clone()).await?;
+        if stored == first {
+            return Ok(stored);
+        }
+        self.renew_copy(path).await?;
+        Ok(self.get(path).await?.unwrap_or(stored))
     }
 
     /// Deletes those of these objects that are there.
     pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
-        let copied = Vec::from_iter(paths.iter().filter(|path| kind_of(path).is_some()));
-        self.delete_each(copied.iter().map(|path| copy_of(path)).collect()).await?;
-        for folder in BTreeSet::from_iter(copied.iter().map(|path| copy_of(folder_of(path)))) {
-            self.settle(&folder).await?;
+        if self.copies != Copies::Ignored {
+            let copies = Vec::from_iter(paths.iter().map(|path| copy_of(path)));
+            let mut folders = Vec::from_iter(copies.iter().map(|copy| folder_of(copy).to_owned()));
+            folders.sort_unstable();
+            folders.dedup();
+            self.delete_each(copies).await?;
+            for folder in folders {
+                self.settle(&folder).await?;
+            }
         }
         self.delete_each(paths).await
+    }
+
+    /// The objects under `prefix`, in order of their paths. All of them are durable.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        if self.copies == Copies::Ignored {
+            return self.list_one(prefix).await;
+        }
+        try_join(self.list_one(prefix), self.list_one(&copy_of(prefix))).await.map(either_copy)
+    }
+
+    /// Those of them whose paths lie in this range, whose start is no object's path.
+    pub async fn list_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
+        let (folder, copies) = (copy_of(prefix), copy_of(&paths.start)..copy_of(&paths.end));
+        let originals = self.list_one_between(prefix, paths);
+        if self.copies == Copies::Ignored {
+            return originals.await;
+        }
+        try_join(originals, self.list_one_between(&folder, copies)).await.map(either_copy)
+    }
+
+    /// The paths of the objects in the first location that lie in no folder.
+    pub async fn list_top(&self) -> Result<Vec<String>> {
+        let listed = match self.copies {
+            Copies::Ignored => self.list_level("").await?,
+            _ => either_copy(try_join(self.list_level(""), self.list_level(COPIES)).await?),
+        };
+        Ok(listed.into_iter().map(|object| object.path).collect())
+    }
+
+    /// The full addresses of an object and its copy, for somebody who is to delete it.
+    pub fn locate_both(&self, path: &str) -> String {
+        format!("{} and {}", self.locate(&copy_of(path)), self.locate(path))
     }
 
     /// Some bytes of a file under `data/`, from whichever copy has them with this checksum.
@@ -118,81 +179,67 @@ impl Objects {
         Err(damage.unwrap_or_else(|| self.missing(path)))
     }
 
-    async fn write_copy(&self, path: &str, bytes: Bytes) -> Result<()> {
-        // An empty index only marks a layer as abandoned.
-        let is_sound = || !path.ends_with(".json") || document::is_whole(&bytes);
-        if kind_of(path).is_some() && is_sound() {
-            self.put_one(&copy_of(path), bytes).await?;
+    /// Puts a whole copy in the place of a lost or damaged original, and returns what is then there.
+    ///
+    /// It overwrites nothing, since a writer may be at work. Deleting that writer's original does no
+    /// harm, as the copy that is read afterwards is at least as new.
+    pub(super) async fn put_back(&self, path: &str) -> Result<Option<Bytes>> {
+        let object = self.locate(path);
+        let (original, copy) = try_join(self.get_one(path), self.get_one(&copy_of(path))).await?;
+        if !copy.is_some_and(|copy| stands_in(&copy, original.as_ref())) {
+            return Ok(original);
         }
-        Ok(())
-    }
-
-    /// What a missing document held, if it has a copy.
-    async fn put_back(&self, path: &str) -> Result<Option<Bytes>> {
+        let is_damaged = original.is_some();
+        if is_damaged {
+            tracing::warn!("{object} is damaged; putting back its copy");
+            self.delete_each(vec![path.into()]).await?;
+        }
         let Some(copy) = self.get_one(&copy_of(path)).await? else { return Ok(None) };
-        // Both may have been written since the first look.
-        if let Some(original) = self.get_one(path).await? {
-            return Ok(Some(original));
+        if !is_damaged {
+            tracing::info!("{object} is lost or is just being written; putting back its copy");
         }
-        tracing::warn!("{} was lost; putting back its copy", self.locate(path));
-        // The reader may have no right to write.
-        Ok(Some(self.create_one(path, copy.clone()).await.unwrap_or(copy)))
+        self.settle(&copy_of(folder_of(path))).await?;
+        self.create_one(path, copy).await.map(Some)
     }
 
-    /// The documents in a top folder that should have a copy.
-    async fn originals(&self, folder: &str) -> Result<BTreeSet<String>> {
-        let paths = match folder {
-            "" => self.list_top().await?,
-            _ => self.list(folder).await?.into_iter().map(|object| object.path).collect(),
-        };
-        Ok(paths.into_iter().filter(|path| is_copied(path)).collect())
-    }
-
-    /// The documents that have a copy, whether or not they are there.
-    async fn copied(&self) -> Result<BTreeSet<String>> {
-        let copies = self.list(COPIES).await?;
-        let paths = copies.iter().filter_map(|copy| Some(copy.path.split_once('/')?.1));
-        Ok(paths.filter(|path| is_copied(path)).map(String::from).collect())
+    /// Makes the copy equal to the original, unless only the copy is a whole document.
+    ///
+    /// It reads again after each write, so the last of several racing callers leaves the two equal.
+    pub(super) async fn renew_copy(&self, path: &str) -> Result<()> {
+        let (copy_path, mut written) = (copy_of(path), None);
+        loop {
+            let (original, copy) = try_join(self.get_one(path), self.get_one(&copy_path)).await?;
+            let Some(original) = original else {
+                // This call's copy must not bring back what has been deleted meanwhile.
+                let is_own = written.is_some() && copy == written;
+                return self.delete_each(Vec::from_iter(is_own.then_some(copy_path))).await;
+            };
+            if copy.is_some_and(|copy| copy == original || stands_in(&copy, Some(&original))) {
+                return Ok(());
+            }
+            self.put_one(&copy_path, original.clone()).await?;
+            written = Some(original);
+        }
     }
 }
 
-/// A listing escapes some characters, which none of these documents' names has.
-fn is_copied(listed: &str) -> bool {
-    kind_of(listed).is_some() && Path::from(listed).as_ref() == listed
+/// Whether a copy counts in place of its original. A mark has no checksum, as its existence is its
+/// meaning, so only a document can be found damaged.
+pub(super) fn stands_in(copy: &[u8], original: Option<&Bytes>) -> bool {
+    original.is_none_or(|original| !document::is_whole(original) && document::is_whole(copy))
 }
 
-impl CheckpointStore {
-    /// Puts back every lost document that has a copy, and says whether there was any.
-    pub async fn put_back_lost_documents(&self) -> Result<bool> {
-        let (copied, mut has_mended) = (self.objects.copied().await?, false);
-        for folder in BTreeSet::from_iter(copied.iter().map(|path| folder_of(path))) {
-            let originals = self.objects.originals(folder).await?;
-            for path in copied.difference(&originals).filter(|path| folder_of(path) == folder) {
-                has_mended |= self.objects.put_back(path).await?.is_some();
-            }
+/// One listing, in which a copy stands in for an original that is lost or has been cut to nothing.
+fn either_copy((originals, copies): (Vec<Listed>, Vec<Listed>)) -> Vec<Listed> {
+    let copies = copies.into_iter().filter_map(|copy| {
+        let path = original_of(&copy.path)?.to_owned();
+        Some((path.clone(), Listed { path, ..copy }))
+    });
+    let mut listed = BTreeMap::from_iter(copies);
+    for original in originals {
+        if original.bytes > 0 || listed.get(&original.path).is_none_or(|copy| copy.bytes == 0) {
+            listed.insert(original.path.clone(), original);
         }
-        Ok(has_mended)
     }
-
-    /// Gives a copy to each decision that lacks one, as those of earlier releases do. A collector
-    /// must not run beside a call `with_indexes`, or a copy could outlast its original.
-    pub(super) async fn copy_documents(&self, with_indexes: bool) -> Result<()> {
-        for location in self.objects.apart() {
-            let (copied, location) = (location.copied().await?, &location);
-            for (folder, _, kind) in COPIED {
-                if kind == Kind::Index && !with_indexes {
-                    continue;
-                }
-                let lacking = &location.originals(folder).await? - &copied;
-                let writes = stream::iter(lacking).map(|path| async move {
-                    match location.get_one(&path).await? {
-                        Some(bytes) => location.write_copy(&path, bytes).await,
-                        None => Ok(()),
-                    }
-                });
-                writes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-            }
-        }
-        Ok(())
-    }
+    listed.into_values().collect()
 }

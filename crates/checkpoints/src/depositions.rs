@@ -185,8 +185,9 @@ impl CheckpointStore {
             // The number may have been free only because a later writer had deleted it.
             numbers = self.deposition_numbers(node).await?;
             if is_ours && numbers.pop_if(|last| *last == number).is_some() {
-                if self.objects.get(&mark_path(node)).await?.is_none() {
-                    self.objects
+                let hints = self.objects.once();
+                if hints.get(&mark_path(node)).await?.is_none() {
+                    hints
                         .put(&mark_path(node), "It has made a deposition.\n".into())
                         .await?;
                 }

@@ -31,23 +31,23 @@ impl CheckpointStore {
     pub async fn halt_and_dispute(&self, reason: &str, trusted: Epoch) -> Result<()> {
         // A node that finds a dispute and no halt takes it that an operator has looked.
         self.halt(reason).await?;
-        self.objects.put(&dispute_path(trusted), format!("{reason}\n").into()).await
+        self.objects.once().put(&dispute_path(trusted), format!("{reason}\n").into()).await
     }
 
     /// Whether [settling the disputes](Self::settle_disputes) now would discard a checkpoint.
     pub async fn will_discard(&self) -> Result<bool> {
         let Some(trusted) = self.disputes().await?.into_iter().next() else { return Ok(false) };
         let newest = self.checkpoints().await?.pop();
-        Ok(newest > Some(trusted) && self.objects.get(HALTED).await?.is_none())
+        Ok(newest > Some(trusted) && self.objects.once().get(HALTED).await?.is_none())
     }
 
     /// Discards the checkpoints that are in doubt, unless the ledger is still halted. `node` is this
     /// process's name. If another node is at it, the error is one to try again after.
     pub async fn settle_disputes(&self, node: &str) -> Result<()> {
-        if self.disputes().await?.is_empty() || self.objects.get(HALTED).await?.is_some() {
+        if self.disputes().await?.is_empty() || self.objects.once().get(HALTED).await?.is_some() {
             return Ok(());
         }
-        let owner = self.objects.create(CLAIM, Bytes::from(node.to_owned())).await?;
+        let owner = self.objects.once().create(CLAIM, Bytes::from(node.to_owned())).await?;
         if owner != node {
             return Err(CheckpointStoreError::Unavailable {
                 action: "take",
@@ -66,10 +66,10 @@ impl CheckpointStore {
         }
         // The oldest goes last, so that a repeat never stops short of it.
         for &trusted in disputes.iter().rev() {
-            self.objects.delete(vec![dispute_path(trusted)]).await?;
+            self.objects.once().delete(vec![dispute_path(trusted)]).await?;
             self.objects.settle(DISPUTED).await?;
         }
-        self.objects.delete(vec![CLAIM.into()]).await
+        self.objects.once().delete(vec![CLAIM.into()]).await
     }
 
     /// Fails while some checkpoints are in doubt.
@@ -83,7 +83,7 @@ impl CheckpointStore {
 
     /// Oldest first.
     pub(super) async fn disputes(&self) -> Result<Vec<Epoch>> {
-        let listed = self.objects.list(DISPUTED).await?;
+        let listed = self.objects.once().list(DISPUTED).await?;
         let epochs = listed.iter().filter_map(|object| {
             object.stem().parse().ok().map(Epoch).filter(|&it| object.path == dispute_path(it))
         });
@@ -97,7 +97,7 @@ impl CheckpointStore {
         if !replayable.any(|&epoch| epoch == trusted)
             || self.manifest(trusted).await?.configuration != newest.configuration
         {
-            self.objects.delete(vec![CLAIM.into()]).await?;
+            self.objects.once().delete(vec![CLAIM.into()]).await?;
             return Err(CheckpointStoreError::Refused(format!(
                 "when the ledger was halted, a node could vouch for no checkpoint after epoch \
                  {trusted}. The ledger cannot go back to that one, as it is too old or is of \
@@ -109,7 +109,7 @@ impl CheckpointStore {
         tracing::warn!("discarding the checkpoints after epoch {trusted}, which are in doubt");
         // Manifests go first, from the newest, so that those that are left can always be restored.
         for &epoch in kept.iter().rev().filter(|&&epoch| epoch > trusted) {
-            self.objects.delete(vec![manifest_path(epoch)]).await?;
+            self.objects.once().delete(vec![manifest_path(epoch)]).await?;
             self.objects.settle(MANIFESTS).await?;
         }
         self.discard_parts_after(trusted).await

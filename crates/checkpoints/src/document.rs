@@ -86,15 +86,18 @@ impl Objects {
     }
 
     /// Gives a document that holds an identity this release's format, and leaves its content as it is.
-    /// Says whether it had an earlier one.
-    pub async fn raise_format(&self, path: &str) -> Result<bool> {
+    pub async fn raise_format(&self, path: &str) -> Result<()> {
         let bytes = self.get(path).await?.ok_or_else(|| self.missing(path))?;
         let Envelope { version, content, .. } = self.unwrap(path, &bytes)?;
         if version < LEDGER_FORMAT {
             tracing::info!("raising {} to format {LEDGER_FORMAT}", self.locate(path));
+            // This comes first, so that it is repeated if it is interrupted.
+            if path == IDENTITY {
+                self.mend_all_copies().await?;
+            }
             self.put(path, encode_identity(&content)).await?;
         }
-        Ok(version < LEDGER_FORMAT)
+        Ok(())
     }
 
     /// A document that may not be there.

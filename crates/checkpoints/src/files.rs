@@ -6,21 +6,31 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::copies::{Copies, copy_of};
 use super::objects::{Listed, Objects};
 use super::{CheckpointStore, CheckpointStoreError, Result, document, scratch};
 
 /// Every write is durable when it returns, and all or nothing. Cloning is cheap.
+///
+/// What is written by [`Files::put`] or [`Files::create`] is stored twice. Reads and listings use the
+/// second copy if the first is lost or damaged, and write nothing.
 #[derive(Clone)]
 pub struct Files(pub(super) Objects);
 
 impl CheckpointStore {
     /// Its objects.
     pub fn files(&self) -> Files {
-        Files(self.objects.clone())
+        Files(self.objects.with_copies(Copies::Kept))
     }
 }
 
 impl Files {
+    /// The same store, in which each file is stored once. That is only for bulk data, and for hints
+    /// that decide nothing.
+    pub fn once(&self) -> Files {
+        Files(self.0.once())
+    }
+
     /// A document's bytes: JSON with a version and a checksum.
     pub fn encode(content: &impl Serialize) -> Bytes {
         document::encode(content)
@@ -51,7 +61,7 @@ impl Files {
         self.0.put(path, bytes).await
     }
 
-    /// Writes a large file, taking turns with others.
+    /// Writes a large file once, taking turns with others.
     pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.0.upload(path, bytes).await
     }
@@ -90,13 +100,20 @@ impl Files {
     /// then the folder itself if it is empty.
     pub async fn tidy(&self, folder: &str, before: SystemTime) -> Result<()> {
         self.0.sweep(folder, before).await?;
-        _ = self.0.in_folder("delete", folder, std::fs::remove_dir).await;
+        for folder in [folder, &copy_of(folder)] {
+            _ = self.0.in_folder("delete", folder, std::fs::remove_dir).await;
+        }
         Ok(())
     }
 
     /// A file's full address, for people.
     pub fn locate(&self, path: &str) -> String {
         self.0.locate(path)
+    }
+
+    /// The full addresses of a file's two copies, for somebody who is to delete it.
+    pub fn locate_both(&self, path: &str) -> String {
+        self.0.locate_both(path)
     }
 
     /// The error for a file that is not what was written.

@@ -47,7 +47,7 @@ impl CheckpointStore {
                 "this binary's version {number} stores a column in another form than the build that \
                  ran before, and would misread rows. Undo the change of that column's type. Only if \
                  it was that earlier build that had the wrong type, delete {}",
-                self.objects.locate(&path)
+                self.objects.locate_both(&path)
             ),
             None => format!(
                 "the ledger at {} was made by Ledgerline 61cd04c or earlier, which did not record \

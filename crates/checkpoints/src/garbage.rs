@@ -82,7 +82,7 @@ impl CheckpointStore {
         // Files are listed before indexes, so that no finished layer is seen without its index.
         let mut files: HashMap<LayerName, Vec<Listed>> = HashMap::new();
         for folder in &folders {
-            for file in self.objects.list(folder).await? {
+            for file in self.objects.once().list(folder).await? {
                 if let Some(name) = LayerName::parse(file.stem()) {
                     files.entry(name).or_default().push(file);
                 }
@@ -106,7 +106,7 @@ impl CheckpointStore {
         }
         garbage.retain(|file| !survey.spared.contains(&file.path));
         let (files, bytes) = (garbage.len(), garbage.iter().map(|file| file.bytes).sum());
-        self.objects.delete(garbage.into_iter().map(|file| file.path).collect()).await?;
+        self.objects.once().delete(garbage.into_iter().map(|file| file.path).collect()).await?;
         for folder in
             folders.iter().map(String::as_str).chain([MANIFESTS, PARTS, LAYERS, PINS, TAILS])
         {
@@ -120,12 +120,10 @@ impl CheckpointStore {
 
     async fn sweep_small_files(&self, survey: &Survey) -> Result<()> {
         let before = survey.stale_before;
-        for folder in [PARTS, LAYERS] {
-            self.objects.sweep(&copy_of(folder), before).await?;
-        }
         for name in [SAMPLES, MARKS, RELEASED] {
             let sweep = move |path: PathBuf| folder::sweep_documents(&path, before);
             self.objects.in_folder("clean", name, sweep).await?;
+            self.objects.in_folder("clean", &copy_of(name), sweep).await?;
         }
         self.delete_old_marks(&survey.oldest.checkpoint).await
     }
@@ -158,7 +156,7 @@ impl CheckpointStore {
 
     /// Deletes the manifests that are neither among the newest nor pinned, and lapsed pins.
     async fn retire_checkpoints(&self, retention: Retention) -> Result<Survey> {
-        let listed = self.objects.list(MANIFESTS).await?;
+        let listed = self.objects.once().list(MANIFESTS).await?;
         let now = listed.iter().map(|it| it.written).max().unwrap_or(SystemTime::UNIX_EPOCH);
         let stale_before = now.checked_sub(retention.grace).unwrap_or(SystemTime::UNIX_EPOCH);
         let epochs: Vec<_> =
@@ -177,6 +175,7 @@ impl CheckpointStore {
         let oldest = self.manifest(kept[0]).await?;
         let retired = retired.iter().map(|&epoch| manifest_path(epoch));
         self.objects
+            .once()
             .delete(retired.chain(lapsed.into_iter().map(|pin| pin.path)).collect())
             .await?;
         self.objects.settle(MANIFESTS).await?;

@@ -297,13 +297,13 @@ impl CheckpointStore {
         let Genesis { manifest, bases, documents, strays } =
             self.objects.read(&genesis_path(attempt)).await?;
         self.release_claims().await?;
-        self.objects.delete(strays).await?;
+        self.objects.once().delete(strays).await?;
         let indexes = stream::iter(bases).map(|(name, files)| async move {
             self.objects.put(&name.index_path(), document::encode(&files)).await
         });
         indexes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
         self.put_documents(documents).await?;
-        self.objects.put(&manifest_path(manifest.epoch()), document::encode(&manifest)).await?;
+        self.objects.once().put(&manifest_path(manifest.epoch()), document::encode(&manifest)).await?;
         Ok(manifest)
     }
 }

@@ -27,17 +27,17 @@ impl CheckpointStore {
         };
         let round = waited.as_millis() / CLAIM_LASTS.as_millis();
         let (path, own) = (format!("{CLAIMS}/{:020}.{round}", epoch.0), rand::random::<u64>());
-        let holder = self.objects.create(&path, own.to_string().into()).await?;
+        let holder = self.objects.once().create(&path, own.to_string().into()).await?;
         // The claim may have been free only because its first holder has finished.
-        Ok(holder == own.to_string() && self.objects.get(&manifest_path(epoch)).await?.is_none())
+        Ok(holder == own.to_string() && self.objects.once().get(&manifest_path(epoch)).await?.is_none())
     }
 
     /// Deletes the claims to checkpoints up to this one, which is complete.
     pub(super) async fn clear_claims(&self, epoch: Epoch) -> Result<()> {
-        let mut claims = self.objects.list(CLAIMS).await?;
+        let mut claims = self.objects.once().list(CLAIMS).await?;
         let is_over =
             |stem: &str| is_number(stem, 20, 10) && stem.parse().is_ok_and(|it| Epoch(it) <= epoch);
         claims.retain(|claim| is_over(claim.stem()));
-        self.objects.delete(claims.into_iter().map(|claim| claim.path).collect()).await
+        self.objects.once().delete(claims.into_iter().map(|claim| claim.path).collect()).await
     }
 }

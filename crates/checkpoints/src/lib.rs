@@ -15,7 +15,7 @@
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
 //! data/SLOTS/    row files, results files, key files, and the catalogs and producers of topics
-//! copies/        a second copy of each document that nothing else could stand in for
+//! copies/        a second copy of everything but bulk data, hints, and what operators delete by hand
 //! topics/        the records of native topics, in segments
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
@@ -89,6 +89,7 @@ mod location;
 mod losses;
 mod manifest;
 mod marks;
+mod mending;
 mod merge;
 mod objects;
 mod order_log;
@@ -271,7 +272,7 @@ impl CheckpointStore {
 
     /// Keeps all nodes from starting until an operator has looked. The first reason given stays.
     pub async fn halt(&self, reason: &str) -> Result<()> {
-        self.objects.create(HALTED, format!("{reason}\n").into()).await.map(drop)
+        self.objects.once().create(HALTED, format!("{reason}\n").into()).await.map(drop)
     }
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
@@ -283,7 +284,7 @@ impl CheckpointStore {
     /// The cheaper half of [`Self::check_not_halted`]. It misses a halt that has been lifted since,
     /// and has left checkpoints in doubt.
     pub async fn check_no_halt_marker(&self) -> Result<()> {
-        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
+        let Some(reason) = self.objects.once().get(HALTED).await? else { return Ok(()) };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(

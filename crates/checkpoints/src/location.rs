@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_config::CheckpointsConfig;
 use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -17,6 +18,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::copies::copy_of;
 use super::objects::Objects;
 use super::refusals::CleaningConnector;
 use super::{CheckpointStoreError, DATA, Result, folder};
@@ -118,11 +120,13 @@ impl Objects {
             ));
         }
         for (index, location) in self.apart().enumerate().skip(1) {
-            let found = match location.get(&mark_path(attempt)).await? {
-                None => location.get(OLD_MARK).await?,
-                found => found,
-            };
-            if found.is_none_or(|mark| mark != self.mark(attempt, index)) {
+            // A mark has no checksum, so either copy that is right will do.
+            let (own, mut is_marked) = (mark_path(attempt), false);
+            for path in [&own, &copy_of(&own), OLD_MARK] {
+                let is_right = |mark: Bytes| mark == self.mark(attempt, index);
+                is_marked = is_marked || location.get(path).await?.is_some_and(is_right);
+            }
+            if !is_marked {
                 return refuse(format!("{} is not location {}", location.locate(""), index + 1));
             }
         }

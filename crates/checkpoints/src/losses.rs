@@ -56,7 +56,7 @@ impl CheckpointStore {
 
     /// Whether the ledger is halted, and because of its order log.
     pub async fn is_halted_for_order_log(&self) -> Result<bool> {
-        let reason = self.objects.get(HALTED).await?;
+        let reason = self.objects.once().get(HALTED).await?;
         Ok(reason.is_some_and(|it| it.starts_with(ORDER_LOG_IN_DOUBT.as_bytes())))
     }
 
@@ -74,7 +74,7 @@ impl CheckpointStore {
                 .into_iter()
                 .filter(|path| path != HALTED && !path.starts_with(TOPICS));
             let copy_one = |path: String| async move {
-                match from.get(&path).await? {
+                match from.once().get(&path).await? {
                     Some(bytes) => to.upload(&path, bytes).await,
                     None => Ok(()),
                 }
@@ -93,11 +93,11 @@ impl CheckpointStore {
         let losses = LogLosses { accepted, ..LogLosses::default() };
         self.objects.put(LOSSES, document::encode(&losses)).await?;
         // Checkpoints that are in doubt do not count, as the next node to start deals with those.
-        match self.objects.get(HALTED).await? {
+        match self.objects.once().get(HALTED).await? {
             Some(reason) if !reason.starts_with(ORDER_LOG_IN_DOUBT.as_bytes()) => {
                 self.check_not_halted().await
             }
-            Some(_) => self.objects.delete(vec![HALTED.into()]).await,
+            Some(_) => self.objects.once().delete(vec![HALTED.into()]).await,
             None => Ok(()),
         }
     }

@@ -61,7 +61,7 @@ pub(super) fn manifest_path(epoch: Epoch) -> String {
 impl CheckpointStore {
     /// The complete checkpoints that are kept, oldest first. It takes one request.
     pub async fn checkpoints(&self) -> Result<Vec<Epoch>> {
-        let manifests = self.objects.list(MANIFESTS).await?;
+        let manifests = self.objects.once().list(MANIFESTS).await?;
         Ok(manifests.iter().filter_map(|object| object.stem().parse().ok()).map(Epoch).collect())
     }
 
@@ -139,7 +139,7 @@ impl CheckpointStore {
             let joiner = Self { indexer: None, ..self.clone() };
             match joiner.join_parts(previous.clone(), epoch, None).await {
                 Ok(Some(manifest)) => {
-                    self.objects.create(&manifest_path(epoch), document::encode(&manifest)).await?;
+                    self.objects.once().create(&manifest_path(epoch), document::encode(&manifest)).await?;
                     tracing::info!(%epoch, "completed a checkpoint that lacked only its manifest");
                     return Ok(true);
                 }
@@ -162,14 +162,14 @@ impl CheckpointStore {
             None => Some(self.first_manifest().await?),
         };
         let Some(manifest) = manifest.filter(|it| it.epoch() == epoch) else { return Ok(None) };
-        self.objects.put(&manifest_path(epoch), document::encode(&manifest)).await?;
+        self.objects.once().put(&manifest_path(epoch), document::encode(&manifest)).await?;
         Ok(Some(manifest))
     }
 
     /// One checkpoint. It is [`CheckpointStoreError::Missing`] if it is incomplete or collected.
     pub async fn manifest(&self, epoch: Epoch) -> Result<Manifest> {
         let path = manifest_path(epoch);
-        let manifest: Manifest = self.objects.read(&path).await?;
+        let manifest: Manifest = self.objects.once().read(&path).await?;
         if manifest.epoch() != epoch {
             return Err(self.objects.corrupt(&path, "it describes another epoch"));
         }

@@ -67,7 +67,7 @@ impl CheckpointStore {
 
     /// The newest marks that any lane has saved for this lane's partitions.
     async fn inherit_marks(&self, state: &LaneState) -> Result<Saved> {
-        let paths = self.objects.list(MARKS).await?.into_iter().map(|object| object.path);
+        let paths = self.objects.once().list(MARKS).await?.into_iter().map(|object| object.path);
         let reads = stream::iter(paths).map(|path| self.read_marks(path));
         let all: Vec<_> = reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
         let mut all: Saved = all.into_iter().flatten().flatten().collect();
@@ -83,11 +83,11 @@ impl CheckpointStore {
         if dealt_in == 0 || self.marks.lock().is_empty() {
             return Ok(());
         }
-        let listed = self.objects.list(MARKS).await?;
+        let listed = self.objects.once().list(MARKS).await?;
         let mut paths = Vec::from_iter(listed.into_iter().map(|object| object.path));
         if oldest.lanes.iter().all(|lane| paths.contains(&path(lane))) {
             paths.retain(|path| deal_of(path).is_some_and(|deal| deal < dealt_in));
-            self.objects.delete(paths).await?;
+            self.objects.once().delete(paths).await?;
         }
         Ok(())
     }
@@ -108,7 +108,7 @@ impl CheckpointStore {
             .map(|(path, own)| (path.clone(), own.changes, Vec::from_iter(own.marks.clone())))
             .collect();
         let saves = changed.into_iter().map(|(path, changes, marks)| async move {
-            self.objects.put(&path, document::encode(&marks)).await?;
+            self.objects.once().put(&path, document::encode(&marks)).await?;
             self.marks.lock().entry(path).or_default().saved_changes = changes;
             Ok(())
         });

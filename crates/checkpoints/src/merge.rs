@@ -202,10 +202,10 @@ impl CheckpointStore {
         newest: &Manifest,
         node: NodeId,
     ) -> Result<Vec<LayerName>> {
-        let now = self.objects.list(MANIFESTS).await?.iter().map(|object| object.written).max();
+        let now = self.objects.once().list(MANIFESTS).await?.iter().map(|object| object.written).max();
         let mut running = Vec::new();
         for folder in self.data_folders(&newest.layout.slots_of(node.shard)).await? {
-            let files = self.objects.list(&folder).await?;
+            let files = self.objects.once().list(&folder).await?;
             let fresh = files.iter().filter(|file| Some(file.written + RUNNING_WITHIN) >= now);
             running.extend(fresh.filter_map(|file| LayerName::parse(file.stem())).filter(|name| {
                 let is_known = catalog.layers.contains(name) || catalog.abandoned.contains(name);

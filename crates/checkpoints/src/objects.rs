@@ -22,6 +22,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use super::copies::{Copies, copy_of};
 use super::location::{self, Location};
 use super::outbox::{Outbox, Parcel};
 use super::patience::Patience;
@@ -101,6 +102,11 @@ pub struct Listed {
 }
 
 impl Listed {
+    fn of(object: ObjectMeta) -> Listed {
+        let written = object.last_modified.into();
+        Listed { path: object.location.into(), bytes: object.size, written }
+    }
+
     /// The file name up to its first dot.
     pub fn stem(&self) -> &str {
         let name = self.path.rsplit('/').next().unwrap_or_default();
@@ -126,6 +132,7 @@ pub(super) struct Objects {
     uploads: Arc<Semaphore>,
     ranges: Arc<Semaphore>,
     pub patience: Patience,
+    pub copies: Copies,
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
@@ -148,7 +155,17 @@ impl Objects {
             config.locations().map(Location::open).collect::<Result<_>>()?;
         let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
         let (patience, outbox, parcel, underlay) = Default::default();
-        Ok(Self { locations, uploads, ranges, patience, outbox, parcel, underlay })
+        let copies = Copies::default();
+        Ok(Self { locations, uploads, ranges, patience, copies, outbox, parcel, underlay })
+    }
+
+    pub fn with_copies(&self, copies: Copies) -> Self {
+        Self { copies, ..self.clone() }
+    }
+
+    /// The same store, whose requests wait out no outage.
+    pub fn impatient(&self) -> Self {
+        Self { patience: Patience::default(), ..self.clone() }
     }
 
     /// The first location's.
@@ -250,14 +267,14 @@ impl Objects {
         }
     }
 
-    /// The objects under `prefix`, in order of their paths. All of them are durable.
-    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+    /// As [`Self::list`], without regard to any copies.
+    pub async fn list_one(&self, prefix: &str) -> Result<Vec<Listed>> {
         let lists = self.ask_all(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
         self.join_lists(prefix, lists.await?).await
     }
 
-    /// Those of them whose paths lie in this range, whose start is no object's path.
-    pub async fn list_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
+    /// As [`Self::list_between`], without regard to any copies.
+    pub async fn list_one_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
         let wanted = paths.clone();
         let lists = self.ask_all(prefix, move |store, prefix| {
             // Folders and some buckets list in no order, so a path beyond the range ends nothing.
@@ -270,11 +287,13 @@ impl Objects {
         Ok(listed)
     }
 
-    /// The paths of the objects in the first location that lie in no folder.
-    pub async fn list_top(&self) -> Result<Vec<String>> {
-        let top = self.request("", |store, _| async move { store.list_with_delimiter(None).await });
-        let top = top.await.map_err(|error| self.unavailable("list", "", error))?;
-        Ok(top.objects.into_iter().map(|object| object.location.into()).collect())
+    /// The objects in the first location that lie directly in this folder, which may be "".
+    pub async fn list_level(&self, folder: &str) -> Result<Vec<Listed>> {
+        let level = self.request(folder, |store, at| async move {
+            store.list_with_delimiter(Some(&at).filter(|at| !at.as_ref().is_empty())).await
+        });
+        let level = level.await.map_err(|error| self.unavailable("list", folder, error))?;
+        Ok(level.objects.into_iter().map(Listed::of).collect())
     }
 
     async fn join_lists(&self, prefix: &str, lists: Vec<Vec<ObjectMeta>>) -> Result<Vec<Listed>> {
@@ -290,11 +309,7 @@ impl Objects {
             objects.retain(|object| !is_unfinished_upload(&object.location));
         }
         self.settle(prefix).await?;
-        let listed = objects.into_iter().map(|object| Listed {
-            path: object.location.into(),
-            bytes: object.size,
-            written: object.last_modified.into(),
-        });
+        let listed = objects.into_iter().map(Listed::of);
         let below = self.underlay.iter().flat_map(|it| it.sizes.range(format!("{prefix}/")..));
         let below = below.take_while(|(path, _)| path.starts_with(prefix)).map(|(path, &bytes)| {
             Listed { path: path.clone(), bytes, written: SystemTime::UNIX_EPOCH }
@@ -373,7 +388,9 @@ impl Objects {
 
     /// Deletes what writers that died before `before` left half written under `prefix`.
     pub async fn sweep(&self, prefix: &str, before: SystemTime) -> Result<()> {
-        self.in_folder("clean", prefix, move |path| folder::sweep(&path, before)).await
+        let sweep = move |path: PathBuf| folder::sweep(&path, before);
+        self.in_folder("clean", &copy_of(prefix), sweep).await?;
+        self.in_folder("clean", prefix, sweep).await
     }
 
     pub fn corrupt(&self, path: &str, problem: impl ToString) -> CheckpointStoreError {

@@ -292,7 +292,7 @@ impl CheckpointStore {
                     self.objects.settle(PARTS).await?;
                 }
                 let path = manifest_path(part.epoch);
-                self.objects.create(&path, document::encode(&manifest)).await?;
+                self.objects.once().create(&path, document::encode(&manifest)).await?;
                 if claims && let Err(error) = self.clear_claims(part.epoch).await {
                     tracing::debug!(%error, "the next checkpoint clears this one's claims");
                 }
@@ -348,7 +348,7 @@ impl CheckpointStore {
     async fn has_likely_late(&self, paths: &[String], own: ShardId) -> Result<bool> {
         let neighbours = (1..paths.len()).map(|step| usize::from(own.0) + step);
         for shard in iter::once(self.late_shard.load(Relaxed)).chain(neighbours).take(PARTS_TRIED) {
-            if self.objects.get(&paths[shard % paths.len()]).await?.is_none() {
+            if self.objects.once().get(&paths[shard % paths.len()]).await?.is_none() {
                 self.late_shard.store(shard, Relaxed);
                 return Ok(false);
             }

@@ -25,7 +25,6 @@ pub struct Patrol {
     rows: Pass,
     spares: Pass,
     results: Pass,
-    has_copied_documents: bool,
     /// Whether it has looked for lost documents since it last began again.
     has_checked_copies: bool,
 }
@@ -72,14 +71,13 @@ impl Pass {
 impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
-        let (rows, spares, results, has_copied_documents, has_checked_copies) = Default::default();
+        let (rows, spares, results, has_checked_copies) = Default::default();
         Patrol {
             store: self.clone(),
             slots,
             rows,
             spares,
             results,
-            has_copied_documents,
             has_checked_copies,
         }
     }
@@ -119,10 +117,6 @@ impl Patrol {
     async fn check_copies(&mut self) -> Result<()> {
         if self.slots.start == 0 && !self.has_checked_copies {
             self.store.put_back_lost_documents().await?;
-            if !self.has_copied_documents {
-                self.store.copy_documents(false).await?;
-                self.has_copied_documents = true;
-            }
             self.has_checked_copies = true;
         }
         Ok(())
@@ -152,7 +146,7 @@ impl Patrol {
         let is_own =
             |path: &String| path.rsplit_once('/').is_some_and(|(it, _)| folders.contains(it));
         paths.extend(
-            store.objects.list(top).await?.into_iter().map(|file| file.path).filter(is_own),
+            store.objects.once().list(top).await?.into_iter().map(|file| file.path).filter(is_own),
         );
         Ok(paths)
     }
@@ -167,7 +161,7 @@ impl Patrol {
         let mut sizes = BTreeMap::from_iter(names.map(|name| (name.index_path(), 0)));
         if !sizes.is_empty() {
             for folder in store.data_folders(slots).await? {
-                for file in store.objects.list(&folder).await? {
+                for file in store.objects.once().list(&folder).await? {
                     let part = sizes.get_mut(&format!("{PARTS}/{}.json", file.stem()));
                     if let Some(bytes) = part.filter(|_| file.path.ends_with(".results")) {
                         *bytes += file.bytes;

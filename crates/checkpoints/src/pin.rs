@@ -32,7 +32,7 @@ impl Pin {
             while tokio::time::timeout(RENEWAL_INTERVAL, released.cancelled()).await.is_err() {
                 write(&objects, &path).await;
             }
-            if let Err(error) = objects.delete(vec![path]).await {
+            if let Err(error) = objects.once().delete(vec![path]).await {
                 tracing::debug!(%error, "a pin is left to lapse");
             }
         });
@@ -53,7 +53,7 @@ impl Pin {
 }
 
 async fn write(objects: &Objects, path: &str) {
-    if let Err(error) = objects.put(path, Bytes::new()).await {
+    if let Err(error) = objects.once().put(path, Bytes::new()).await {
         tracing::debug!(%error, "reading without a pin");
     }
 }

@@ -63,11 +63,11 @@ impl CheckpointStore {
     pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
         let own = self.released.lock().clone().into_iter();
         let own = Vec::from_iter(own.map(|(of, it)| Shared(of, it.deletable, it.movable)));
-        self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
+        self.objects.once().put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
         if !listens {
             return Ok(());
         }
-        for object in self.objects.list(RELEASED).await? {
+        for object in self.objects.once().list(RELEASED).await? {
             let theirs: Vec<Shared> =
                 self.objects.find_whole(&object.path).await?.unwrap_or_default();
             let mut released = self.released.lock();
@@ -115,7 +115,7 @@ impl CheckpointStore {
         }
         let (tails, spent): (Vec<_>, Vec<_>) =
             self.tails().await?.into_iter().partition(|tail| self.is_needed(tail));
-        self.objects.delete(spent.into_iter().map(|tail| tail.path).collect()).await?;
+        self.objects.once().delete(spent.into_iter().map(|tail| tail.path).collect()).await?;
         moved.sort_by_key(|segment| segment.partition);
         for segments in moved.chunk_by(|a, b| a.partition == b.partition) {
             let is_short = |tail: &&ResultsSegment| {
@@ -130,7 +130,7 @@ impl CheckpointStore {
             let superseded = short.into_iter().filter(|ResultsSegment { counts: old, .. }| {
                 written.iter().any(|new| new.start <= old.start.max(from) && rank(new) > rank(old))
             });
-            self.objects.delete(superseded.map(|tail| tail.path).collect()).await?;
+            self.objects.once().delete(superseded.map(|tail| tail.path).collect()).await?;
         }
         Ok(())
     }
@@ -181,7 +181,7 @@ impl CheckpointStore {
         };
         let mut written = Vec::new();
         for (segment, file) in spawn_blocking(encode).await {
-            self.objects.put(&tail_path(&segment), file.into()).await?;
+            self.objects.once().put(&tail_path(&segment), file.into()).await?;
             written.push(segment.counts);
         }
         Ok(written)
@@ -189,7 +189,7 @@ impl CheckpointStore {
 
     /// Results only move from parts to tails, so list these after the parts.
     pub(super) async fn tails(&self) -> Result<Vec<ResultsSegment>> {
-        Ok(self.objects.list(TAILS).await?.into_iter().filter_map(parse_tail).collect())
+        Ok(self.objects.once().list(TAILS).await?.into_iter().filter_map(parse_tail).collect())
     }
 
     /// The results of a tail that holds number `count`, if there is one.

@@ -29,7 +29,7 @@ impl CheckpointStore {
     /// Names a scratch object, and writes nothing yet.
     pub async fn scratch(&self, id: u64) -> Result<Scratch> {
         let path = format!("{SCRATCH}/{id:016x}");
-        let left = self.objects.list(SCRATCH).await?.into_iter().map(|it| it.path);
+        let left = self.objects.once().list(SCRATCH).await?.into_iter().map(|it| it.path);
         let to_delete = left.filter(|it| is_scratch(it)).chain([path.clone()]).collect();
         Ok(Scratch { store: self.clone(), to_delete, path, began: SystemTime::now() })
     }
@@ -45,6 +45,7 @@ impl CheckpointStore {
 
 /// Tries each ability on an object of its own, and deletes that.
 async fn check_abilities(location: &Objects) -> Result<()> {
+    let location = location.once();
     let path = format!("{SCRATCH}/{:016x}", rand::random::<u64>());
     let lacks = |fault: &str, cure: &str| {
         let location = location.locate("");
@@ -91,7 +92,7 @@ impl Scratch {
 
     /// Writes the object durably.
     pub async fn write(&self, bytes: Vec<u8>) -> Result<()> {
-        self.store.objects.put(&self.path, Bytes::from(bytes)).await
+        self.store.objects.once().put(&self.path, Bytes::from(bytes)).await
     }
 
     /// Reads its first byte.
@@ -101,14 +102,14 @@ impl Scratch {
 
     /// When it was last written, by the store's clock. S3 rounds that down to a second.
     pub async fn written(&self) -> Result<SystemTime> {
-        let listed = self.store.objects.list(SCRATCH).await?;
+        let listed = self.store.objects.once().list(SCRATCH).await?;
         let own = listed.iter().find(|it| it.path == self.path);
         own.map(|it| it.written).ok_or_else(|| self.store.objects.missing(&self.path))
     }
 
     /// Deletes it, and whatever interrupted runs have left.
     pub async fn delete(&self) -> Result<()> {
-        let objects = &self.store.objects;
+        let objects = self.store.objects.once();
         if self.to_delete.len() > 1 {
             tokio::time::sleep(HEAD_START).await;
         }

@@ -37,10 +37,10 @@ impl CheckpointStore {
     pub async fn leave_token(&self, node: &str, token: u64) -> Result<()> {
         let path = token_path(node, token);
         for location in self.objects.apart() {
-            let mut earlier = location.list(&format!("{TOKENS}/{node}")).await?;
+            let mut earlier = location.once().list(&format!("{TOKENS}/{node}")).await?;
             earlier.retain(|it| it.path != path && is_number(it.stem(), 16, 16));
-            location.put(&path, Bytes::new()).await?;
-            location.delete(earlier.into_iter().map(|it| it.path).collect()).await?;
+            location.once().put(&path, Bytes::new()).await?;
+            location.once().delete(earlier.into_iter().map(|it| it.path).collect()).await?;
         }
         Ok(())
     }
@@ -48,7 +48,7 @@ impl CheckpointStore {
     /// Whether that node has left this token in every location, as each can be moved alone.
     pub async fn has_token(&self, node: &str, token: u64) -> Result<bool> {
         for location in self.objects.apart() {
-            if location.get(&token_path(node, token)).await?.is_none() {
+            if location.once().get(&token_path(node, token)).await?.is_none() {
                 return Ok(false);
             }
         }
@@ -98,14 +98,14 @@ impl CheckpointStore {
     pub async fn note_elsewhere(&self, node: &str, is_elsewhere: bool) -> Result<()> {
         let path = elsewhere_path(node);
         match is_elsewhere {
-            true => self.objects.put(&path, "It uses another copy of this store.\n".into()).await,
-            false => self.objects.delete(vec![path]).await,
+            true => self.objects.once().put(&path, "It uses another copy of this store.\n".into()).await,
+            false => self.objects.once().delete(vec![path]).await,
         }
     }
 
     /// Those of `nodes` that are [noted](Self::note_elsewhere) as using another copy.
     pub async fn nodes_elsewhere(&self, nodes: &[String]) -> Result<Vec<String>> {
-        let notes = self.objects.list(ELSEWHERE).await?;
+        let notes = self.objects.once().list(ELSEWHERE).await?;
         let is_noted = |node: &&String| {
             // A listing escapes some characters of a name.
             let path = object_store::path::Path::from(elsewhere_path(node));

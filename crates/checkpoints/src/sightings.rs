@@ -33,7 +33,7 @@ impl Survey {
                 continue;
             }
             let (asked_at, mut digest) = (Instant::now(), Xxh3::new());
-            for object in store.objects.list(folder).await? {
+            for object in store.objects.once().list(folder).await? {
                 let written = object.written.duration_since(UNIX_EPOCH).unwrap_or_default();
                 digest.update(format!("{} {} {written:?}\n", object.path, object.bytes).as_bytes());
             }

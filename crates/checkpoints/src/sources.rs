@@ -96,17 +96,17 @@ impl CheckpointStore {
         let newest = self.newest_manifest().await?.checkpoint;
         let aged = self.complete_for(age, newest.epoch).await?;
         let (path, current) = (format!("{ORDERED}/{:020}.json", newest.epoch.0), positions(newest));
-        self.objects.create(&path, document::encode(&Vec::from_iter(&current))).await?;
-        self.objects.put(CLOCK, Bytes::from_static(b"now")).await?;
+        self.objects.once().create(&path, document::encode(&Vec::from_iter(&current))).await?;
+        self.objects.once().put(CLOCK, Bytes::from_static(b"now")).await?;
 
-        let mut notes = self.objects.list(ORDERED).await?;
+        let mut notes = self.objects.once().list(ORDERED).await?;
         notes.retain(|it| it.path == CLOCK || is_note(&it.path));
         let Some(clock) = notes.pop_if(|it| it.path == CLOCK) else { return Ok(Positions::new()) };
         let age = age.saturating_add(CLOCK_STEP);
         notes.retain(|note| clock.written.duration_since(note.written).is_ok_and(|it| it >= age));
         notes.retain(|note| note.stem().parse().is_ok_and(|epoch| Some(Epoch(epoch)) <= aged));
         let Some(due) = notes.pop() else { return Ok(Positions::new()) };
-        self.objects.delete(notes.into_iter().map(|note| note.path).collect()).await?;
+        self.objects.once().delete(notes.into_iter().map(|note| note.path).collect()).await?;
         let noted: Vec<(Source, Position)> =
             self.objects.find(&due.path).await?.unwrap_or_default();
         // A checkpoint store that has lost its newest manifests can hold notes that are ahead of

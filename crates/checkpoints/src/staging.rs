@@ -36,8 +36,8 @@ impl CheckpointStore {
 
     /// Deletes the records of all pieces, once the ledger exists.
     pub(super) async fn forget_staged(&self) -> Result<()> {
-        let paths = self.objects.list(STAGED).await?.into_iter().map(|object| object.path);
-        self.objects.delete(paths.filter(|path| is_record(path)).collect()).await
+        let paths = self.objects.once().list(STAGED).await?.into_iter().map(|object| object.path);
+        self.objects.once().delete(paths.filter(|path| is_record(path)).collect()).await
     }
 }
 
@@ -66,7 +66,7 @@ impl StagedTable {
     /// Makes the range that `writer` was made for count as written.
     pub fn record(&self, slots: &Range<u16>, writer: LayerWriter) -> Result<()> {
         let files = document::encode(&writer.finish()?);
-        block_on(self.objects.put(&self.record_path(slots), files))
+        block_on(self.objects.once().put(&self.record_path(slots), files))
     }
 
     /// The files of all `ranges`, in order.
@@ -80,7 +80,7 @@ impl StagedTable {
 
     /// The files of each range that has all of them, by its first slot.
     async fn written(&self, ranges: &[Range<u16>]) -> Result<BTreeMap<u16, Vec<RowFile>>> {
-        let records = self.objects.list(&self.folder()).await?;
+        let records = self.objects.once().list(&self.folder()).await?;
         let recorded = records.iter().filter_map(|record| parse_slots(record.stem()));
         let reads = recorded.filter(|slots| ranges.contains(slots)).map(|slots| async move {
             self.objects.read(&self.record_path(&slots)).await.map(|files| (slots.start, files))
@@ -88,7 +88,7 @@ impl StagedTable {
         let mut written: BTreeMap<u16, Vec<RowFile>> =
             stream::iter(reads).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
         if !written.is_empty() {
-            let files = self.objects.list(DATA).await?;
+            let files = self.objects.once().list(DATA).await?;
             let paths: HashSet<_> = files.iter().map(|file| &file.path).collect();
             written.retain(|_, files| files.iter().all(|file| paths.contains(&file.path)));
         }

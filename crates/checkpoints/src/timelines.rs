@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use super::copies::copy_of;
 use super::objects::is_number;
 use super::{CheckpointStore, Result, document};
 
@@ -15,8 +14,7 @@ const FOUNDINGS: &str = "foundings";
 impl CheckpointStore {
     /// The ids of the timelines that a lane has left.
     pub async fn ended_timelines(&self) -> Result<BTreeSet<u64>> {
-        let mut listed = self.objects.list(ENDED).await?;
-        listed.extend(self.objects.list(&copy_of(ENDED)).await?);
+        let listed = self.objects.list(ENDED).await?;
         let names = listed.iter().map(|it| it.stem()).filter(|stem| is_number(stem, 16, 16));
         Ok(names.filter_map(|stem| u64::from_str_radix(stem, 16).ok()).collect())
     }

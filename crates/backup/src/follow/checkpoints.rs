@@ -215,8 +215,8 @@ impl Copier<'_> {
         // Whenever the backup's files are listed anew, so are all segments. That mends any hole.
         let segments_from = if self.held.is_some() { segments_from } else { Epoch(0) };
         if self.held.is_none() {
-            let (data, indexes) =
-                tokio::try_join!(backup.files.list(DATA), backup.files.list(INDEXES))?;
+            let bulk = backup.files.once();
+            let (data, indexes) = tokio::try_join!(bulk.list(DATA), bulk.list(INDEXES))?;
             self.held = Some(data.into_iter().chain(indexes).map(|object| object.path).collect());
         }
         let held = self.held.get_or_insert_default();

@@ -300,10 +300,10 @@ async fn write(follower: &Follower, path: &str, bytes: Bytes) -> bool {
     loop {
         follower.clearance().await;
         let written = async {
-            let stored = follower.backup.files.create(path, bytes.clone()).await?;
+            let stored = follower.backup.files.once().create(path, bytes.clone()).await?;
             if stored != bytes && Chunk::decode(&stored).is_err() {
                 follower.clearance().await;
-                return follower.backup.files.put(path, bytes.clone()).await.map(|()| true);
+                return follower.backup.files.once().put(path, bytes.clone()).await.map(|()| true);
             }
             Ok(stored == bytes)
         };

@@ -40,6 +40,8 @@ impl Session {
 impl Follower {
     async fn mend(&self, point: PointName) -> Result<()> {
         let (backup, originals) = (&self.backup, self.store.files());
+        self.clearance().await;
+        backup.files.mend_copies().await?;
         let mut contents = backup.point(point).await?.contents;
         for index in &mut contents.indexes {
             if let Err(error) = backup.read_index(index).await {

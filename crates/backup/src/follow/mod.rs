@@ -120,6 +120,9 @@ impl Follower {
     ) -> Result<Arc<Follower>> {
         let identity = store.identity_in(0).await?;
         let backup = Backup::open_or_begin(location, &identity).await?;
+        if !backup.is_fence_begun().await? {
+            backup.files.mend_copies().await?;
+        }
         let (publishes, (totals, has_reported)) = (identity.kafka.is_some(), Default::default());
         let unfenced_at = watch::Sender::new(None);
         Ok(Arc::new(Follower {

@@ -30,7 +30,8 @@ impl CheckpointStore {
         }
         let folder = self.topics_shelf(0).folder;
         let edge = |epoch: Epoch| format!("{folder}/{:020}", epoch.0);
-        let listed = self.objects.list_between(&folder, edge(epochs.start)..edge(epochs.end));
+        let objects = self.objects.once();
+        let listed = objects.list_between(&folder, edge(epochs.start)..edge(epochs.end));
         let paths = listed.await?.into_iter().map(|object| object.path);
         let paths = paths.filter(|path| SegmentName::parse(path, &folder).is_some());
         Ok(paths.map(DataFile::named).collect())

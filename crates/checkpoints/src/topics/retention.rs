@@ -74,16 +74,17 @@ impl Shelf {
 
     /// Deletes the segments that were saved before the epoch `cut`, and returns their size.
     pub async fn delete_before(&self, cut: Epoch) -> Result<u64> {
-        let spares = self.objects.list(&self.spares).await?.into_iter().map(|spare| spare.path);
+        let spares = self.objects.once().list(&self.spares).await?.into_iter().map(|spare| spare.path);
         let is_doomed = |path: &String| {
             let name = path.strip_suffix(SPARE_SUFFIX);
             name.and_then(|name| SegmentName::parse(name, &self.spares))
                 .is_some_and(|name| name.epoch < cut)
         };
-        self.objects.delete(spares.filter(is_doomed).collect()).await?;
+        self.objects.once().delete(spares.filter(is_doomed).collect()).await?;
         let mut doomed = self.segments().await?;
         doomed.retain(|(name, _)| name.epoch < cut);
         self.objects
+            .once()
             .delete(doomed.iter().map(|(name, _)| name.path(&self.folder)).collect())
             .await?;
         Ok(doomed.iter().map(|(_, bytes)| bytes).sum())
@@ -93,7 +94,7 @@ impl Shelf {
     pub(crate) async fn paths_after(&self, epoch: Epoch) -> Result<Vec<String>> {
         let mut paths = Vec::new();
         for folder in [&self.folder, &self.spares] {
-            let listed = self.objects.list(folder).await?.into_iter().map(|object| object.path);
+            let listed = self.objects.once().list(folder).await?.into_iter().map(|object| object.path);
             paths.extend(listed.filter(|path| {
                 let name = SegmentName::parse(path.trim_end_matches(SPARE_SUFFIX), folder);
                 name.is_some_and(|name| name.epoch > epoch)
@@ -104,7 +105,7 @@ impl Shelf {
 
     /// Each with its size, oldest first.
     async fn segments(&self) -> Result<Vec<(SegmentName, u64)>> {
-        let listed = self.objects.list(&self.folder).await?.into_iter();
+        let listed = self.objects.once().list(&self.folder).await?.into_iter();
         Ok(listed
             .filter_map(|it| Some((SegmentName::parse(&it.path, &self.folder)?, it.bytes)))
             .collect())

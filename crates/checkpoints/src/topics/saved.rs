@@ -216,7 +216,7 @@ impl CheckpointStore {
     async fn whole_copy_of(&self, path: &str, checksum: u64) -> Result<Bytes> {
         let mut damage = self.objects.missing(path);
         for copy in copies_of(path) {
-            match self.objects.get(&copy).await? {
+            match self.objects.once().get(&copy).await? {
                 Some(bytes) if xxh3_64(&bytes) == checksum => return Ok(bytes),
                 Some(_) => damage = self.objects.corrupt(&copy, "it fails its checksum"),
                 None => {}

@@ -27,25 +27,25 @@ impl Shelf {
         let ids =
             String::from_iter(partitions.iter().map(|id| format!("{} {}\n", id.topic, id.index)));
         let mark = format!("{}/{:016x}.complete", self.spares, xxh3_64(ids.as_bytes()));
-        if self.objects.get(&mark).await?.is_some() {
+        if self.objects.once().get(&mark).await?.is_some() {
             return Ok(());
         }
         let spare_of = |segment: &SegmentName| segment.path(&self.spares) + SPARE_SUFFIX;
-        let listed = self.objects.list(&self.spares).await?.into_iter();
+        let listed = self.objects.once().list(&self.spares).await?.into_iter();
         let spares = BTreeSet::from_iter(listed.map(|object| object.path));
         let mut lacking = Vec::from_iter(self.segments_with_indexes(catalogs).await?);
         lacking.retain(|segment| !spares.contains(&spare_of(segment)));
         lacking.shuffle(&mut rand::rng());
         for segment in lacking {
-            if self.objects.get(&spare_of(&segment)).await?.is_none()
-                && let Some(bytes) = self.objects.get(&segment.path(&self.folder)).await?
+            if self.objects.once().get(&spare_of(&segment)).await?.is_none()
+                && let Some(bytes) = self.objects.once().get(&segment.path(&self.folder)).await?
                 && let Some(copy) = spawn_blocking(move || copy_indexes(&bytes)).await
             {
                 self.objects.upload(&spare_of(&segment), copy).await?;
             }
         }
         if height > 1 {
-            self.objects.put(&mark, Bytes::new()).await?;
+            self.objects.once().put(&mark, Bytes::new()).await?;
         }
         Ok(())
     }

@@ -1,14 +1,15 @@
 //! Any one object of the store may go missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_api::erased::SLOTS;
-use ledgerline_checkpoints::{CheckpointStore, Deposition, Finding, Result, Retention, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Deposition, Files, Finding, Result, Retention, Verdict};
 use ledgerline_config::LogServers;
 use ledgerline_engine::{CallId, CallKind};
 use ledgerline_protocol::{Epoch, ShardId};
+use serde_json::value::RawValue;
 
 use crate::configurations::{TABLES, proposal, reconfigure};
 use crate::ledger::*;
@@ -83,6 +84,45 @@ fn a_lost_object_changes_nothing_unless_it_is_a_file_of_rows_and_that_is_named()
         fs::write(&file, content).unwrap();
     }
     assert!(kinds.len() >= 19, "{kinds:?}");
+}
+
+#[test]
+fn a_damaged_object_changes_no_decision() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    ledger.run(1);
+    reconfigure(&mut ledger, proposal(1, TABLES));
+    ledgerline_checkpoints::block_on(make_decisions(&ledger.checkpoint_store)).unwrap();
+    let decided = wait(decisions(&ledger.checkpoint_store)).unwrap();
+    for file in files_under(ledger.folder()) {
+        let (content, name) = (fs::read(&file).unwrap(), file.to_str().unwrap());
+        let mut flipped = content.clone();
+        flipped.iter_mut().skip(content.len() / 2).take(1).for_each(|byte| *byte ^= 1);
+        for left in [flipped, Vec::new()] {
+            fs::write(&file, left).unwrap();
+            let store = open_folder(ledger.folder());
+            assert_eq!(wait(decisions(&store)).expect(name), decided, "{name}");
+            if name.ends_with(".json") && !name.contains("/manifests/") {
+                let tables = ledger.restore(0..SLOTS, None, ledger.newest()).expect(name);
+                assert!(tables == ledger.history[&ledger.newest()], "{name}");
+            }
+        }
+        fs::write(&file, content).unwrap();
+    }
+}
+
+#[test]
+fn raising_the_format_copies_what_an_earlier_release_stored_once() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    ledger.run(1);
+    ledgerline_checkpoints::block_on(make_decisions(&ledger.checkpoint_store)).unwrap();
+    let (copies, identity) = (ledger.folder().join("copies"), ledger.folder().join("ledger.json"));
+    let expected = files_under(&copies);
+    fs::remove_dir_all(&copies).unwrap();
+    let envelope: BTreeMap<String, Box<RawValue>> =
+        serde_json::from_slice(&fs::read(&identity).unwrap()).unwrap();
+    fs::write(&identity, Files::encode(&envelope["content"])).unwrap();
+    wait(open_folder(ledger.folder()).raise_format(0)).unwrap();
+    assert_eq!(files_under(&copies), expected);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod configurations;
+mod copies;
 mod credentials;
 mod crowds;
 mod damage;

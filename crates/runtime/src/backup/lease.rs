@@ -159,7 +159,7 @@ impl Lease {
 }
 
 async fn last_renewal(files: &Files) -> Result<Option<Renewal>, CheckpointStoreError> {
-    match files.find(RENEWAL).await {
+    match files.once().find(RENEWAL).await {
         Err(error) if error.is_damage() => Ok(None),
         renewal => renewal,
     }
@@ -318,7 +318,7 @@ async fn renew(
     let requests = Vec::from_iter(answers.iter().flatten().copied());
     ensure!(!requests.is_empty(), "no node has asked for it at its HTTP address yet");
     let are_all_bound = requests.len() == answers.len();
-    store.files().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
+    store.files().once().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
     if !*is_recorded && are_all_bound {
         store.note_lease().await?;
         backup.record_lease(Duration::from_secs(terms.seconds)).await?;

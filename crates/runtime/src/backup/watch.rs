@@ -141,7 +141,7 @@ impl Backups {
                 _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
             };
             let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
-            Seen { object: store.files().locate(&report.path()), report, live_until, since }
+            Seen { object: store.files().locate_both(&report.path()), report, live_until, since }
         };
         *seen = Some(reports.into_iter().map(see).collect());
         Ok(())

@@ -164,7 +164,6 @@ async fn restore_keys(
     shard: ShardId,
 ) -> anyhow::Result<Option<RestoredKeys>> {
     let restore = async {
-        persist(KEYS_STEP, || checkpoint_store.put_back_lost_documents()).await?;
         let read =
             || checkpoint_store.read_keys(RestoredKeys::new(checkpoint, layout, shard), layout);
         let mut keys = persist(KEYS_STEP, read).await?;
@@ -211,7 +210,6 @@ async fn reach_newest(
                     && !planted!("a-restore-gives-up-on-a-collected-file") =>
             {
                 failed_at = Some(newest.epoch());
-                persist(STEP, || checkpoint_store.put_back_lost_documents()).await?;
                 tokio::time::sleep(backoff.next_wait(&failure)).await;
             }
             outcome => return outcome.map(|()| Some(newest)),

@@ -3,6 +3,7 @@
 mod archives;
 mod claims;
 mod damage;
+mod decisions;
 mod disasters;
 mod feeds;
 mod followers;

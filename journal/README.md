@@ -174,7 +174,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [one-memory-budget](one-memory-budget.md): keeping oversized batches within the memory budget.
 - [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
 - [running-time](running-time.md): ageing records by running time.
-- [second-copies](second-copies.md): the checkpoint store keeps a second copy of what cannot be made again.
+- [second-copies](second-copies.md): stores and backups keep a second copy of every decision.
 - [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.
 - [what-cannot-be-told-apart](what-cannot-be-told-apart.md): wrong answers whose two cases cannot be told apart.
 

@@ -29,3 +29,36 @@ again in any case. A lost file of rows or a lost segment is named.
 - Results and keys are uploaded twice.
 - One more read whenever a decision is absent, such as the next proposal or poison case.
 - The first shard's nodes make about six more listings every 20 s, unless the ledger is idle.
+
+## Every decision, with no list
+
+**How the choice above failed.** A table, `COPIED`, picked the documents by name, and a backup's report, its `heir.json` and its
+`lease-ended.json` were not in it. An independent test lost each, and two ledgers spent the same money. Damage did the same, as
+only a missing original led to its copy, and no listing showed a copy.
+
+| option (all by reasoning) | verdict |
+| --- | --- |
+| Add the three names | The next document would be forgotten too. |
+| One control record for all decisions | Log servers, followers and commands write at once, and a backup would need its own. Every reader would change. |
+| Copies beside their originals, so that one listing shows both | It halves the listings, but a lost folder takes both, and existing copies would have to move. |
+| Readers copy whatever they read | Racing a deletion, a reader would bring the document back. `status` would write to the store. |
+| **`put` and `create` store twice, unless the caller says `once()`** | Chosen. Forgetting now costs requests, and no decision. |
+
+**The copy now goes first.** With the original first, a writer that died in between left a decision that others acted on, and an older
+copy or none. With the copy first, it leaves a write that may yet take effect, as any unanswered request may. Earlier releases are kept
+out by the ledger's format, so the reason for the old order is gone. A creation first looks for an original, which may be from such a
+release, so that no rival's proposal becomes its copy. Rival `put`s can cross, so each reads the copy afterwards.
+
+**Mending overwrites no original.** Writing a copy over a damaged original could undo a `put` that came in between. So the original is
+deleted, and created again from the copy as it is then.
+
+**One list is left,** of the folders in which earlier releases stored decisions once. It never grows. Walking the whole store would
+have needed a list of exemptions, and would have copied the documents of a backup that lies within it. A lost copy is noticed only in those
+folders, or in one that has another copy.
+
+**What it costs.** Requests were counted by reading, and not measured. A listing, and a read of something absent, take two requests. A
+creation takes three, as before, and a `put` takes three. So a follower makes four more requests a second for its reach and its report. An operator deletes
+two files to give up a backup.
+
+**The tests.** `no_lost_or_damaged_file_lets_a_second_ledger_answer` lists a real store and backup, and loses and damages a file of each
+kind. `checkpoint_store/copies.rs` covers rivals, and writes that fail halfway.

@@ -266,7 +266,11 @@ impl CheckpointStore {
         store.put_documents(documents).await?;
         store.forget_other_locations().await?;
         let manifest = &contents.manifest;
-        store.objects.once().put(&manifest_path(manifest.epoch()), document::encode(manifest)).await?;
+        store
+            .objects
+            .once()
+            .put(&manifest_path(manifest.epoch()), document::encode(manifest))
+            .await?;
         Ok(store)
     }
 

@@ -151,7 +151,8 @@ impl CheckpointStore {
             for file in chain.layers.iter().flat_map(|layer| &layer.files) {
                 let (folder, name) = file.path.rsplit_once('/').unwrap_or_default();
                 if !listed.contains_key(folder) {
-                    let paths = self.objects.once().list(folder).await?.into_iter().map(|it| it.path);
+                    let paths =
+                        self.objects.once().list(folder).await?.into_iter().map(|it| it.path);
                     listed.insert(folder.into(), paths.collect());
                 }
                 if !listed[folder].contains(&file.path) {

@@ -187,9 +187,7 @@ impl CheckpointStore {
             if is_ours && numbers.pop_if(|last| *last == number).is_some() {
                 let hints = self.objects.once();
                 if hints.get(&mark_path(node)).await?.is_none() {
-                    hints
-                        .put(&mark_path(node), "It has made a deposition.\n".into())
-                        .await?;
+                    hints.put(&mark_path(node), "It has made a deposition.\n".into()).await?;
                 }
                 return self
                     .objects

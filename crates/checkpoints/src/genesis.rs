@@ -303,7 +303,10 @@ impl CheckpointStore {
         });
         indexes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
         self.put_documents(documents).await?;
-        self.objects.once().put(&manifest_path(manifest.epoch()), document::encode(&manifest)).await?;
+        self.objects
+            .once()
+            .put(&manifest_path(manifest.epoch()), document::encode(&manifest))
+            .await?;
         Ok(manifest)
     }
 }

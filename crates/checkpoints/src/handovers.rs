@@ -100,6 +100,14 @@ impl CheckpointStore {
     pub async fn bytes_since(&self, epoch: Epoch) -> Result<u64> {
         let is_later =
             |file: &&Listed| LayerName::parse(file.stem()).is_some_and(|name| name.to > epoch);
-        Ok(self.objects.once().list(DATA).await?.iter().filter(is_later).map(|file| file.bytes).sum())
+        Ok(self
+            .objects
+            .once()
+            .list(DATA)
+            .await?
+            .iter()
+            .filter(is_later)
+            .map(|file| file.bytes)
+            .sum())
     }
 }

@@ -29,7 +29,8 @@ impl CheckpointStore {
         let (path, own) = (format!("{CLAIMS}/{:020}.{round}", epoch.0), rand::random::<u64>());
         let holder = self.objects.once().create(&path, own.to_string().into()).await?;
         // The claim may have been free only because its first holder has finished.
-        Ok(holder == own.to_string() && self.objects.once().get(&manifest_path(epoch)).await?.is_none())
+        Ok(holder == own.to_string()
+            && self.objects.once().get(&manifest_path(epoch)).await?.is_none())
     }
 
     /// Deletes the claims to checkpoints up to this one, which is complete.

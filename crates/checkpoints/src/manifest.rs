@@ -139,7 +139,10 @@ impl CheckpointStore {
             let joiner = Self { indexer: None, ..self.clone() };
             match joiner.join_parts(previous.clone(), epoch, None).await {
                 Ok(Some(manifest)) => {
-                    self.objects.once().create(&manifest_path(epoch), document::encode(&manifest)).await?;
+                    self.objects
+                        .once()
+                        .create(&manifest_path(epoch), document::encode(&manifest))
+                        .await?;
                     tracing::info!(%epoch, "completed a checkpoint that lacked only its manifest");
                     return Ok(true);
                 }

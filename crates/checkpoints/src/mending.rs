@@ -48,8 +48,12 @@ type Pairs = BTreeMap<String, [Option<u64>; 2]>;
 
 /// What is wrong with one of a pair. The other is whole.
 enum Flaw {
-    Original { is_lost: bool },
-    Copy { is_lost: bool },
+    Original {
+        is_lost: bool,
+    },
+    Copy {
+        is_lost: bool,
+    },
     /// Both are whole. A writer is between the two, or has died there.
     Unequal,
 }
@@ -59,7 +63,9 @@ impl Objects {
     async fn pairs(&self, others: &[&str]) -> Result<Pairs> {
         let mut pairs = Pairs::new();
         for copy in self.list_one(COPIES).await? {
-            pairs.extend(original_of(&copy.path).map(|path| (path.into(), [None, Some(copy.bytes)])));
+            pairs.extend(
+                original_of(&copy.path).map(|path| (path.into(), [None, Some(copy.bytes)])),
+            );
         }
         let mut folders = BTreeSet::from_iter(others.iter().copied());
         folders.extend(pairs.keys().filter_map(|path| match path.split_once('/')?.0 {

@@ -202,7 +202,8 @@ impl CheckpointStore {
         newest: &Manifest,
         node: NodeId,
     ) -> Result<Vec<LayerName>> {
-        let now = self.objects.once().list(MANIFESTS).await?.iter().map(|object| object.written).max();
+        let now =
+            self.objects.once().list(MANIFESTS).await?.iter().map(|object| object.written).max();
         let mut running = Vec::new();
         for folder in self.data_folders(&newest.layout.slots_of(node.shard)).await? {
             let files = self.objects.once().list(&folder).await?;

@@ -274,7 +274,11 @@ impl Objects {
     }
 
     /// As [`Self::list_between`], without regard to any copies.
-    pub async fn list_one_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
+    pub async fn list_one_between(
+        &self,
+        prefix: &str,
+        paths: Range<String>,
+    ) -> Result<Vec<Listed>> {
         let wanted = paths.clone();
         let lists = self.ask_all(prefix, move |store, prefix| {
             // Folders and some buckets list in no order, so a path beyond the range ends nothing.

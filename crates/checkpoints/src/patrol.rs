@@ -72,14 +72,7 @@ impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
         let (rows, spares, results, has_checked_copies) = Default::default();
-        Patrol {
-            store: self.clone(),
-            slots,
-            rows,
-            spares,
-            results,
-            has_checked_copies,
-        }
+        Patrol { store: self.clone(), slots, rows, spares, results, has_checked_copies }
     }
 
     /// What is wrong with results that a retry may ask for, as far as this node's patrol has seen.

@@ -63,7 +63,10 @@ impl CheckpointStore {
     pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
         let own = self.released.lock().clone().into_iter();
         let own = Vec::from_iter(own.map(|(of, it)| Shared(of, it.deletable, it.movable)));
-        self.objects.once().put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
+        self.objects
+            .once()
+            .put(&format!("{RELEASED}/{shard}.json"), document::encode(&own))
+            .await?;
         if !listens {
             return Ok(());
         }

@@ -98,7 +98,9 @@ impl CheckpointStore {
     pub async fn note_elsewhere(&self, node: &str, is_elsewhere: bool) -> Result<()> {
         let path = elsewhere_path(node);
         match is_elsewhere {
-            true => self.objects.once().put(&path, "It uses another copy of this store.\n".into()).await,
+            true => {
+                self.objects.once().put(&path, "It uses another copy of this store.\n".into()).await
+            }
             false => self.objects.once().delete(vec![path]).await,
         }
     }

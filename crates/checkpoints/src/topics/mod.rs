@@ -182,7 +182,8 @@ impl Shelf {
             Err(error) if error.is_damage() => error,
             loaded => return loaded,
         };
-        let copy = self.objects.once().get(&(link.segment.path(&self.spares) + SPARE_SUFFIX)).await?;
+        let copy =
+            self.objects.once().get(&(link.segment.path(&self.spares) + SPARE_SUFFIX)).await?;
         let find = move || segment::find_index(&link, &copy?);
         let index: Arc<[Link]> = spawn_blocking(find).await.ok_or(damage)?.into();
         self.indexes.lock().insert(&link, index.clone());

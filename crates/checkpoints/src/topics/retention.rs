@@ -74,7 +74,8 @@ impl Shelf {
 
     /// Deletes the segments that were saved before the epoch `cut`, and returns their size.
     pub async fn delete_before(&self, cut: Epoch) -> Result<u64> {
-        let spares = self.objects.once().list(&self.spares).await?.into_iter().map(|spare| spare.path);
+        let spares =
+            self.objects.once().list(&self.spares).await?.into_iter().map(|spare| spare.path);
         let is_doomed = |path: &String| {
             let name = path.strip_suffix(SPARE_SUFFIX);
             name.and_then(|name| SegmentName::parse(name, &self.spares))
@@ -94,7 +95,8 @@ impl Shelf {
     pub(crate) async fn paths_after(&self, epoch: Epoch) -> Result<Vec<String>> {
         let mut paths = Vec::new();
         for folder in [&self.folder, &self.spares] {
-            let listed = self.objects.once().list(folder).await?.into_iter().map(|object| object.path);
+            let listed =
+                self.objects.once().list(folder).await?.into_iter().map(|object| object.path);
             paths.extend(listed.filter(|path| {
                 let name = SegmentName::parse(path.trim_end_matches(SPARE_SUFFIX), folder);
                 name.is_some_and(|name| name.epoch > epoch)

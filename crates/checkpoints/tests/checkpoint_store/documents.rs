@@ -64,6 +64,7 @@ fn a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again() {
     };
     assert!(!upload(0));
     damage(&last_in(&ledger, "parts"), DAMAGES[1]);
+    damage(&last_in(&ledger, "copies/parts"), DAMAGES[1]);
     assert!(!upload(1));
     assert!(upload(0));
     ledger.checkpoint(changes);
@@ -89,6 +90,7 @@ fn a_corrupt_old_part_hides_no_other_results_and_keeps_no_other_garbage() {
     ledger.run(3);
     let (store, parts) = (&ledger.checkpoint_store, files_under(&ledger.folder().join("parts")));
     damage(&parts[5], DAMAGES[2]);
+    damage(&files_under(&ledger.folder().join("copies/parts"))[5], DAMAGES[2]);
 
     assert_eq!(wait(store.results_from(PARTITION, 0)).unwrap()[0].first, 0);
     let lost = wait(store.results_from(PARTITION, 5 * RESULTS_PER_CHECKPOINT)).unwrap_err();
@@ -164,7 +166,7 @@ fn what_a_later_release_wrote_is_refused_and_never_mended() {
     let identities = IDENTITIES.map(|name| ledger.folder().join(name));
     for file in identities.into_iter().chain([last_in(&ledger, "manifests")]) {
         let original = fs::read(&file).unwrap();
-        rewrite_in_format(&file, 8);
+        rewrite_in_format(&file, 9);
         let later = fs::read(&file).unwrap();
         let error =
             wait(store.identity()).and_then(|_| wait(store.current_identity())).unwrap_err();

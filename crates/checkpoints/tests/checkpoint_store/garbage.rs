@@ -293,6 +293,8 @@ fn a_base_whose_index_is_lost_or_emptied_keeps_its_files_until_that_is_put_back(
     let index = indexes.iter().filter(|it| it.to_string_lossy().contains("_base_")).max().unwrap();
     let (backup, files) = (fs::read(index).unwrap(), data_files(&ledger));
     backdate(files.clone());
+    fs::remove_file(ledger.folder().join("copies/layers").join(index.file_name().unwrap()))
+        .unwrap();
     for damage in [|it| fs::write(it, ""), fs::remove_file::<PathBuf>] {
         damage(index.clone()).unwrap();
         let error = wait(ledger.checkpoint_store.collect_garbage(SHARD, IMPATIENT)).unwrap_err();

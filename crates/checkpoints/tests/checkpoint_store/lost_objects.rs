@@ -5,7 +5,9 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_api::erased::SLOTS;
-use ledgerline_checkpoints::{CheckpointStore, Deposition, Files, Finding, Result, Retention, Verdict};
+use ledgerline_checkpoints::{
+    CheckpointStore, Deposition, Files, Finding, Result, Retention, Verdict,
+};
 use ledgerline_config::LogServers;
 use ledgerline_engine::{CallId, CallKind};
 use ledgerline_protocol::{Epoch, ShardId};

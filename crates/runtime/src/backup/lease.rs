@@ -318,7 +318,11 @@ async fn renew(
     let requests = Vec::from_iter(answers.iter().flatten().copied());
     ensure!(!requests.is_empty(), "no node has asked for it at its HTTP address yet");
     let are_all_bound = requests.len() == answers.len();
-    store.files().once().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
+    store
+        .files()
+        .once()
+        .put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests }))
+        .await?;
     if !*is_recorded && are_all_bound {
         store.note_lease().await?;
         backup.record_lease(Duration::from_secs(terms.seconds)).await?;

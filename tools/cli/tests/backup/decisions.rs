@@ -20,18 +20,21 @@ fn kinds_in(site: &Site, folder: &str) -> Vec<PathBuf> {
     BTreeMap::from_iter(files.map(|file| (kind_of(&file), file))).into_values().collect()
 }
 
-/// Loses and damages a file of each kind in turn, and has `check` look at the folder without it.
-fn without_each_kind(site: &Site, folder: &str, check: impl Fn(&str)) -> usize {
+/// Loses and damages a file of each kind in turn, and has `refuses` check that its command is still
+/// refused for this `reason`. If the file is stored once, its loss may be the reason instead.
+fn without_each_kind(site: &Site, folder: &str, reason: &str, refuses: impl Fn(&str)) -> usize {
     let kinds = kinds_in(site, folder);
     site.copy(folder, "whole");
     for file in &kinds {
+        let path = file.strip_prefix(site.path(folder)).unwrap();
+        let is_twice = path.starts_with("copies") || site.path("whole/copies").join(path).exists();
         let mut flipped = fs::read(file).unwrap();
         let middle = flipped.len() / 2;
         flipped.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
         for left in [None, Some(&flipped)] {
             left.map_or_else(|| fs::remove_file(file), |left| fs::write(file, left)).unwrap();
             println!("{} is {}", file.display(), left.map_or("lost", |_| "damaged"));
-            check(file.to_str().unwrap());
+            refuses(if is_twice { reason } else { "" });
             fs::remove_dir_all(site.path(folder)).unwrap();
             site.copy("whole", folder);
         }
@@ -43,7 +46,8 @@ fn without_each_kind(site: &Site, folder: &str, check: impl Fn(&str)) -> usize {
 /// A ledger that has had a lease from its backup, and is stopped.
 fn followed_ledger(site: &Site) {
     let (ledger, traffic) = (site.serve("old", "--from tables"), Traffic::new());
-    let follower = site.start("follower", &format!("backup follow {CONFIG} --to backup --lease 10s"));
+    let follower =
+        site.start("follower", &format!("backup follow {CONFIG} --to backup --lease 10s"));
     eventually("the lease counts", || {
         site.run("backup list --from backup").ok()?.find("a lease of")
     });
@@ -58,25 +62,19 @@ fn followed_ledger(site: &Site) {
 fn no_lost_or_damaged_file_lets_a_second_ledger_answer() {
     let site = Site::new();
     followed_ledger(&site);
-    let kinds = without_each_kind(&site, "backup", |_| {
-        let fence = site.run("backup fence --from backup --accept-data-loss");
-        assert_holds(&fence.unwrap_err(), "--old-ledger-stopped");
+    let kinds = without_each_kind(&site, "backup", "--old-ledger-stopped", |reason| {
+        site.refuses("backup fence --from backup --accept-data-loss", reason);
     });
     assert!(kinds >= 20, "{kinds}");
 
     site.succeeds("backup fence --from backup --accept-data-loss --old-ledger-stopped");
     site.serve("heir", "--from-backup backup").stop();
-    without_each_kind(&site, "backup", |file| {
+    without_each_kind(&site, "backup", "has already taken over", |reason| {
         _ = fs::remove_dir_all(site.path("second"));
-        let reason = if file.ends_with(".json") && !file.contains("/indexes/") {
-            "has already taken over"
-        } else {
-            ""
-        };
         site.refuses_to_serve("second", "--from-backup backup", reason);
     });
-    let kinds = without_each_kind(&site, "old/checkpoints", |_| {
-        site.refuses_to_serve("old", "", "is fenced");
+    let kinds = without_each_kind(&site, "old/checkpoints", "is fenced", |reason| {
+        site.refuses_to_serve("old", "", reason);
     });
     assert!(kinds >= 20, "{kinds}");
 }

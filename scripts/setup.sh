@@ -36,6 +36,9 @@ if [ "${1:-}" != --build-only ] && [ "${1:-}" != --demo ]; then
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
   command -v shellcheck >/dev/null || missing+=(shellcheck)
+  "${PYTHON:-/usr/bin/python3}" -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+  # Only root can run the checks that cut the network.
+  [ "$(id -u)" != 0 ] || { command -v nft && command -v ip; } >/dev/null || missing+=(nftables iproute2)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 
@@ -51,6 +54,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-devel perl maven curl kcat strace unzip ShellCheck python3
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-devel perl maven curl kcat strace unzip ShellCheck python3 nftables iproute
 TEXT
 exit 1

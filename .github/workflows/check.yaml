@@ -1,5 +1,5 @@
 # The fast checks for every change, and all checks for main and each night.
-# All checks take half an hour on 32 cores, so name a large runner in the variable LARGE_RUNNER.
+# All checks take 20 minutes on 32 cores, so name a large runner in the variable LARGE_RUNNER.
 name: check
 on:
   pull_request:

@@ -1,0 +1,69 @@
+"""What each suite needs. A suite that is not named here still runs, with the usual weight.
+
+The check prints each suite's longest test and its CPU time, and writes every test's to check-times.tsv.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Weight:
+    # The cores that are set aside for each test, with room for its bursts.
+    cores: float = 1
+    # About how long the longest test takes. It only decides the order.
+    longest_s: int = 20
+    # Whether all its tests run in one process, for which `cores` then stands.
+    is_whole: bool = False
+
+
+WEIGHTS = {
+    "operations": Weight(3, 600),
+    "independent": Weight(2, 500),
+    "known-bugs": Weight(4, 500),
+    "power-cuts": Weight(2, 400),
+    "outputs-and-timers": Weight(2, 300),
+    "scopes-and-indexes": Weight(2, 300),
+    "random-programs": Weight(2, 300),
+    "old-ledgers": Weight(2, 300),
+    "formats": Weight(1, 200),
+    "release": Weight(1, 200),
+    # Their tests share a broker, or a program that they build.
+    "kafka-connector/kafka_log": Weight(5, 400, is_whole=True),
+    "kafka/brokers": Weight(4, 200, is_whole=True),
+    "kafka-server/clients": Weight(4, 200, is_whole=True),
+    # It cannot list its tests.
+    "simulated-os/two_devices": Weight(is_whole=True),
+    # Each test is a cluster under load.
+    "cli/cluster": Weight(2, 350),
+    "cli/native": Weight(2, 350),
+    "cli/lost_disks": Weight(2, 350),
+    "trials/bench": Weight(2, 250),
+    "trials/chaos": Weight(1, 250),
+    "ledgerline/heavy": Weight(2, 150),
+    "cli/log_servers": Weight(1, 200),
+    "cli/log_server_changes": Weight(1, 200),
+    "cli/backup": Weight(1, 200),
+    "cli/witnesses": Weight(1, 200),
+    "cli/local": Weight(1, 200),
+    "cli/embedded": Weight(1, 100),
+    "ledgerline/poison": Weight(1, 200),
+    "ledgerline/outputs": Weight(1, 200),
+    "ledgerline/divergence": Weight(1, 100),
+    "checkpoints/checkpoint_store": Weight(1, 100),
+    "kafka-connector/results": Weight(1, 100),
+    "order-log/log": Weight(1, 100),
+}
+
+# No clock matters to these, and each test takes every core.
+SIMULATIONS = {"simulator/simulation", "simulator/forgery", "cluster-simulator/real_nodes"}
+
+# The test targets of the fast check, beside every library's own tests. They start no Java, and end within seconds.
+QUICK_TARGETS = """
+    admission backpressure batches checkpointing config confluent consumer_groups contract decoded embedded_order_log emits
+    forgery hand_over hosts indexes load lone_replica mesh messages model new output_partitions parser publisher reference
+    renewal requests sequences state_store strangers tables timers tokens topic_store transactions tutorial verify versions
+""".split()
+
+
+def weight_of(suite: str) -> Weight:
+    return WEIGHTS.get(suite, Weight())

@@ -3,5 +3,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scripts/setup.sh --demo
-cargo build --release --locked
+cargo build --release --locked --package ledgerline-cli
 exec "${CARGO_TARGET_DIR:-target}/release/ledgerline" demo "$@"

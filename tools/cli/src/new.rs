@@ -6,8 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-const MANIFEST: &str = include_str!("../template/manifest.toml");
-const FILES: [(&str, &str); 4] = [
+/// Each manifest's path and text, and the folder of its library within Ledgerline's source.
+const MANIFESTS: [(&str, &str, &str); 2] = [
+    ("Cargo.toml", include_str!("../template/manifest.toml"), LIBRARY),
+    ("rules/Cargo.toml", include_str!("../template/rules-manifest.toml"), "crates/api"),
+];
+const FILES: [(&str, &str); 5] = [
+    ("rules/src/lib.rs", include_str!("../template/rules.rs")),
     ("src/main.rs", include_str!("../template/main.rs")),
     ("README.md", include_str!("../template/README.md")),
     ("tables/accounts.csv", "id,balance\n1,100\n"),
@@ -18,7 +23,8 @@ const LIBRARY: &str = "crates/ledgerline";
 /// As in Cargo's registries.
 const MAX_NAME_BYTES: usize = 64;
 /// The crate's dependencies, and the folders that Cargo puts beside its binary.
-const TAKEN_NAMES: [&str; 6] = ["ledgerline", "serde", "build", "deps", "examples", "incremental"];
+const TAKEN_NAMES: [&str; 7] =
+    ["ledgerline", "ledgerline-api", "serde", "build", "deps", "examples", "incremental"];
 
 #[derive(clap::Args)]
 pub struct New {
@@ -42,26 +48,48 @@ impl New {
         check_name(name)?;
         let named = |text: &str| text.replace("{name}", name);
         let mut files = Vec::from(FILES.map(|(path, text)| (path, named(text))));
-        let dependency = if let Some(url) = &self.git {
-            git_dependency(url, self.rev.as_deref())?
-        } else {
-            let source = find_source(self.source.as_deref())?;
+        let origin = match &self.git {
+            Some(url) => LibrarySource::Git(git_dependency(url, self.rev.as_deref())?),
+            None => LibrarySource::Folder(find_source(self.source.as_deref())?),
+        };
+        if let LibrarySource::Folder(source) = &origin {
             // Cargo prunes this file, and so keeps the versions that Ledgerline was tested with.
             let lock = source.join("Cargo.lock");
             let versions = fs::read_to_string(&lock)
                 .with_context(|| format!("cannot read {}", lock.display()))?;
             files.push(("Cargo.lock", versions));
-            let library = source.join(LIBRARY);
-            setting("path", library.to_str().context("the source's path is not UTF-8")?)
-        };
-        files.push(("Cargo.toml", named(MANIFEST).replace("{source}", &dependency)));
+        }
+        for (path, text, library) in MANIFESTS {
+            files.push((path, named(text).replace("{source}", &origin.dependency(library)?)));
+        }
+        let dependency = origin.dependency(LIBRARY)?;
         create(Path::new(name), &files)?;
         println!(
             "Made the application {name}, which takes Ledgerline from {dependency}.\n\
-             Its README.md says how to run it. To test it, which first compiles RocksDB:\n\n    \
-             cd {name} && cargo test --release"
+             Its README.md says how to run it. To test its rules:\n\n    \
+             cd {name} && cargo test --package {name}-rules"
         );
         Ok(())
+    }
+}
+
+/// Where an application takes Ledgerline's crates from.
+enum LibrarySource {
+    /// The settings that name a repository, in which Cargo finds each crate by its name.
+    Git(String),
+    Folder(PathBuf),
+}
+
+impl LibrarySource {
+    /// The settings of a dependency on the crate in the folder `library`.
+    fn dependency(&self, library: &str) -> Result<String> {
+        match self {
+            Self::Git(settings) => Ok(settings.clone()),
+            Self::Folder(source) => {
+                let path = source.join(library);
+                Ok(setting("path", path.to_str().context("the source's path is not UTF-8")?))
+            }
+        }
     }
 }
 

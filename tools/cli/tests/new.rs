@@ -26,8 +26,19 @@ fn an_application_has_its_name_the_library_and_overflow_checks() {
     assert_eq!(own["profile"]["release"]["overflow-checks"].as_bool(), Some(true));
     let library = Path::new(own["dependencies"]["ledgerline"]["path"].as_str().unwrap());
     assert_eq!(manifest(library)["package"]["name"].as_str(), Some("ledgerline"));
-    let program = fs::read_to_string(made.join("src/main.rs")).unwrap();
+    let program = fs::read_to_string(made.join("rules/src/lib.rs")).unwrap();
     assert!(program.contains(r#"Application::builder("my-shop", 1)"#));
+}
+
+#[test]
+fn the_rules_need_none_of_the_server() {
+    let folder = tempdir().unwrap();
+    new(folder.path(), &["shop"]).unwrap();
+    let rules = manifest(&folder.path().join("shop/rules"));
+    let dependencies = rules["dependencies"].as_table().unwrap();
+    assert_eq!(Vec::from_iter(dependencies.keys()), ["ledgerline-api", "serde"]);
+    let library = Path::new(dependencies["ledgerline-api"]["path"].as_str().unwrap());
+    assert_eq!(manifest(library)["package"]["name"].as_str(), Some("ledgerline-api"));
 }
 
 #[test]

@@ -112,6 +112,10 @@ impl Check<'_> {
     /// Looks at both copies of each document. `expected` are the points that later documents name.
     async fn copies(&mut self, expected: &[PointName]) -> Result<()> {
         let files = &self.backup.files;
+        // A backup that only earlier releases have followed has no copies.
+        if !files.has_copy(ROOT).await? && !files.has_copy(SPARE_ROOT).await? {
+            return Ok(());
+        }
         let mut flaws = files.flawed_copies().await?;
         if !flaws.is_empty() {
             // A follower may be between the two writes of one.

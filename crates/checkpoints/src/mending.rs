@@ -148,13 +148,15 @@ impl Files {
         self.0.mend_all_copies().await
     }
 
+    /// Whether this file has a second copy.
+    pub async fn has_copy(&self, path: &str) -> Result<bool> {
+        Ok(self.0.get_one(&copy_of(path)).await?.is_some())
+    }
+
     /// The files of which only one of the two copies is whole, each with the error that names the
-    /// other. It writes nothing. Where no file has a copy, as in earlier releases, none is missed.
+    /// other. It writes nothing.
     pub async fn flawed_copies(&self) -> Result<Vec<(String, CheckpointStoreError)>> {
         let objects = &self.0;
-        if objects.list_level(COPIES).await?.is_empty() {
-            return Ok(Vec::new());
-        }
         let paths = objects.pairs(&EARLIER_FOLDERS).await?.into_keys();
         let checks = stream::iter(paths).map(|path| async move {
             let (flawed, is_lost) = match objects.flaw_of(&path).await? {

@@ -124,10 +124,12 @@ async fn back_up(
     };
     follow(config, &location, settings, until_done).await.unwrap();
     // With only the first checkpoint, every restore replays all of the log.
-    let mut points =
-        Vec::from_iter(site.join("backup/points").read_dir().unwrap().map(|it| it.unwrap().path()));
-    points.sort();
-    points[1..].iter().for_each(|point| std::fs::remove_file(point).unwrap());
+    for folder in ["backup/copies/points", "backup/points"] {
+        let points = site.join(folder).read_dir().unwrap();
+        let mut points = Vec::from_iter(points.map(|point| point.unwrap().path()));
+        points.sort();
+        points[1..].iter().for_each(|point| std::fs::remove_file(point).unwrap());
+    }
     epochs
 }
 

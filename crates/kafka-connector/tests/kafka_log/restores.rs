@@ -14,8 +14,11 @@ impl Ledger {
     /// So it is if the nodes die before the checkpoint store has taken what they have seen.
     fn forget_landmarks(&self) {
         let store = self.kafka.dir().join(&self.config.topic_prefix);
-        let _ = std::fs::remove_dir_all(store.join("landmarks"));
-        std::fs::write(store.join("landmarks"), "").unwrap();
+        std::fs::create_dir_all(store.join("copies")).unwrap();
+        for folder in ["copies/landmarks", "landmarks"] {
+            let _ = std::fs::remove_dir_all(store.join(folder));
+            std::fs::write(store.join(folder), "").unwrap();
+        }
     }
 
     async fn leader_epoch(&self) -> i32 {

@@ -150,6 +150,7 @@ async fn a_transaction_is_held_if_its_producer_goes_on_under_a_later_epoch_with_
     std::fs::remove_file(path.with_extension("txnindex")).unwrap();
     ledger.kafka.restart();
     let store = ledger.kafka.dir().join(&ledger.config.topic_prefix);
+    let _ = std::fs::remove_dir_all(store.join("copies/landmarks"));
     let _ = std::fs::remove_dir_all(store.join("landmarks"));
 
     let (node, mut at) = (ledger.reader(START).await, START);

@@ -59,6 +59,10 @@ pub(super) async fn fence(
         }
         backup.raise_fence(lease).await?;
     }
+    // A follower or an earlier try may have ended between a document's two writes.
+    if let Err(error) = backup.files().mend_copies().await {
+        tracing::warn!("some of the backup's documents may be stored only once: {error}");
+    }
     let fence = backup.fence().expect("it was raised");
     println!("{} is fenced for good, after epoch {}.", backup.url(), fence.epoch());
     match has_ended {

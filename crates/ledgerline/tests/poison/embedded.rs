@@ -243,7 +243,9 @@ pub fn a_start_finishes_an_unfinished_checkpoint_and_runs_none_of_its_events_aga
 pub fn an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected() {
     let mut site = with_an_unfinished_checkpoint();
     // From a readable part, the start would finish the checkpoint.
-    fs::write(newest_in(&site, "parts"), "garbled").unwrap();
+    for folder in ["copies/parts", "parts"] {
+        fs::write(newest_in(&site, folder), "garbled").unwrap();
+    }
     site.restart();
     let reject = ["poison", "reject", &site.suspect(), "--wait", "15"];
     assert_holds(&site.run(&reject).unwrap_err(), "shard 0 has finished epoch");

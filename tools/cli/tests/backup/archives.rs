@@ -88,8 +88,9 @@ fn a_follower_that_cannot_write_to_its_backup_keeps_no_checkpoint_from_being_col
     eventually("it may write no more", || {
         // Every look for the fence now fails, as with a store that is too slow. Until its clearance
         // lapses, the follower may write the copy again.
-        for root in ["backup/backup.json", "backup/documents/backup.copy.json"] {
-            fs::write(site.path(root), "").unwrap();
+        for root in ["backup.json", "documents/backup.copy.json"] {
+            fs::write(site.path("backup/copies").join(root), "").unwrap();
+            fs::write(site.path("backup").join(root), "").unwrap();
         }
         (failed_looks() > 6).then_some(())
     });

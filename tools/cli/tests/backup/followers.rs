@@ -227,8 +227,7 @@ fn a_backup_keeps_every_moment_of_its_stated_time_and_drops_what_is_older() {
     let export = site.export(&format!("--from-backup backup --epoch {}", first + 1));
     assert_eq!(export, traffic.serial_run(first + 1));
 
-    let reports = std::path::Path::new(&site.config("old").checkpoints.url).join("backups");
-    fs::remove_dir_all(reports).unwrap();
+    site.delete_both(&site.config("old").checkpoints.url, "backups");
     eventually("the ledger forgets it", || (!site.status("old").contains("backup ")).then_some(()));
 }
 

@@ -162,7 +162,7 @@ fn a_move_from_kafka_needs_the_flag_unless_all_was_published_and_its_offsets_go_
     site.refuses_to_serve("hasty", "--from-backup early", FLAG);
     site.serve("hasty", &format!("--from-backup early {FLAG}")).stop();
     // It has answered nobody, so it may give way to another heir.
-    std::fs::remove_file(site.path("early/heir.json")).unwrap();
+    site.delete_both("early", "heir.json");
 
     site.succeeds(END);
     eventually("the follower knows", || {

@@ -409,6 +409,7 @@ fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
     let (terms, unmounted) = (terms.unwrap(), site.path("unmounted"));
     let folder = terms.parent().unwrap();
     eventually("the node has read the report", || knows_backup().then_some(()));
+    fs::remove_dir_all(folder.with_file_name("copies/backups")).unwrap();
     fs::rename(folder, &unmounted).unwrap();
     eventually("the node has looked", || (!knows_backup()).then_some(()));
     assert!(is_bound());

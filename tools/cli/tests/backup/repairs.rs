@@ -149,7 +149,7 @@ fn a_follower_goes_on_with_a_damaged_root_and_says_how_to_put_a_lost_one_back() 
     });
     drop(follower);
 
-    fs::remove_file(site.path("backup/backup.json")).unwrap();
+    site.delete_both("backup", "backup.json");
     let follow = "backup follow --config old/ledgerline.toml --to backup";
     site.refuses(follow, "copy documents/backup.copy.json");
 }

@@ -21,7 +21,7 @@ fn a_ledger_that_returns_after_a_failover_does_not_start_unless_it_gives_up_that
 
     site.rename("unmounted", "backup");
     fs::remove_file(site.path("old/checkpoints/HALTED")).unwrap();
-    fs::remove_dir_all(site.path("old/checkpoints/backups/reports")).unwrap();
+    site.delete_both("old/checkpoints", "backups/reports");
     let _ledger = site.serve("old", "");
     traffic.retry_all(&site.url("old"), u64::MAX);
 }

@@ -81,7 +81,10 @@ fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
     site.succeeds("settings apply --config ledger/ledgerline.toml");
     let show = || site.succeeds("settings show --config ledger/ledgerline.toml");
     let newest = || files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
-    let lose_newest = || std::fs::remove_file(newest()).unwrap();
+    let lose_newest = || {
+        let name = newest().file_name().unwrap().to_str().unwrap().to_owned();
+        site.delete_both("ledger/checkpoints", &format!("configurations/{name}"));
+    };
     std::fs::write(newest(), "garbled").unwrap();
     assert_holds(&show(), "retention_seconds: 31536000\n");
     write_file(&site, "ledger", SHORT);

@@ -101,6 +101,14 @@ impl Site {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    /// Deletes a document of a store or a backup for good, or a folder of them.
+    pub fn delete_both(&self, store: &str, path: &str) {
+        for doomed in [format!("{store}/copies/{path}"), format!("{store}/{path}")] {
+            let doomed = self.path(&doomed);
+            fs::remove_file(&doomed).or_else(|_| fs::remove_dir_all(&doomed)).unwrap();
+        }
+    }
+
     pub fn copy(&self, from: &str, to: &str) {
         let copied = Command::new("cp").arg("-r").args([self.path(from), self.path(to)]).status();
         assert!(copied.unwrap().success());

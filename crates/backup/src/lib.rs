@@ -58,6 +58,7 @@ use serde::{Deserialize, Serialize};
 pub use self::chunk::{LoggedBatch, LoggedEpoch};
 pub use self::fence::{Fence, Replaced, shows_fence};
 pub use self::follow::{Follower, Settings, Totals};
+pub use self::heir::Heir;
 pub use self::log::LogReader;
 pub use self::lost::LostEvent;
 pub use self::moments::{Moment, Route, Span};

@@ -117,7 +117,6 @@ mod spares;
 mod staging;
 mod timelines;
 pub mod topics;
-mod unread;
 mod uploads;
 mod vacancy;
 

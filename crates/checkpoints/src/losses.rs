@@ -8,7 +8,7 @@ use ledgerline_protocol::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::objects::Objects;
-use super::{CheckpointStore, HALTED, Result, TOPICS, document};
+use super::{CheckpointStore, HALTED, Result, document};
 
 pub(super) const LOSSES: &str = "losses.json";
 /// How the reason for such a halt begins.
@@ -60,19 +60,14 @@ impl CheckpointStore {
         Ok(reason.is_some_and(|it| it.starts_with(ORDER_LOG_IN_DOUBT.as_bytes())))
     }
 
-    /// Copies all but the halt and the records of topics into a folder, so that a replay can run
-    /// without changing this store.
+    /// Copies all but the halt into a folder, so that a replay can run without changing this store.
     pub async fn copy_without_halt(&self, folder: &Path) -> Result<CheckpointsConfig> {
         let mut copies = Vec::new();
         for (index, from) in self.objects.apart().enumerate() {
             let url = folder.join(index.to_string()).display().to_string();
             let copy = CheckpointsConfig { url, ..CheckpointsConfig::default() };
             let (from, to) = (&from, &Objects::open(&copy)?);
-            let paths = from
-                .all_paths()
-                .await?
-                .into_iter()
-                .filter(|path| path != HALTED && !path.starts_with(TOPICS));
+            let paths = from.all_paths().await?.into_iter().filter(|path| path != HALTED);
             let copy_one = |path: String| async move {
                 match from.get(&path).await? {
                     Some(bytes) => to.upload(&path, bytes).await,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::{Mistake, require};
 
-pub(crate) const USUAL_PARTITIONS: u32 = 8;
+const USUAL_PARTITIONS: u32 = 8;
 
 /// The change feed. After a change, run `layout apply`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,7 +22,6 @@ use std::path::PathBuf;
 use anyhow::Context;
 pub use budget::{Budget, ScaledDown};
 pub use change_feed::ChangeFeedConfig;
-pub use inheritance::TopicSections;
 pub use kafka::{KafkaConfig, OauthConfig, SaslConfig};
 use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;

@@ -4,8 +4,8 @@
 //! [reconfiguration](crate::reconfiguration), to a configuration in which no node may run. Lane 0
 //! marks its epoch in the order log, and no replica answers anything beyond that mark.
 //!
-//! A new ledger publishes none of the old one's results. So the last checkpoint is *final* only once
-//! Kafka is seen to hold them all.
+//! A new ledger has new topics in an outside Kafka. So the last checkpoint is *final* only once the
+//! old topics are seen to hold every result, and the successor need repeat none.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
-use ledgerline_backup::Report;
 use ledgerline_checkpoints::{CheckpointStore, Manifest, Verdict};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
@@ -59,20 +58,12 @@ impl Goal {
 /// Kafka may lack so many results, and nobody has accepted that.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "Kafka may lack up to {0} of the ledger's results, and a new ledger would not publish those. \
+    "Kafka may lack up to {0} of the ledger's results. \
      Bring Kafka back, and run this command again. If a topic is lost or held, first start the \
-     nodes and cure what `status` reports. To go on without them, pass --accept-missing-results"
+     nodes and cure what `status` reports. To leave them to the next ledger, which \
+     then also repeats some, pass --accept-missing-results"
 )]
 pub(crate) struct Unpublished(u64);
-
-/// This group has not finished a native topic, and nobody has accepted that.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "consumer group `{0}` has unread records, which neither an ended ledger nor a new one would serve. \
-     Stop the producers, let it finish while the nodes run, and run this command again. To go on \
-     without them, pass --accept-missing-results"
-)]
-pub(crate) struct Unread(String);
 
 /// Has the nodes end the ledger at their next checkpoint. If another reconfiguration is approved
 /// already, that comes instead, and this must be called again in its configuration.
@@ -119,9 +110,6 @@ impl<'a> Results<'a> {
     /// an error.
     pub async fn await_publishing(&self, goal: Goal) -> Result<()> {
         let must_succeed = goal == Goal::End { accepts_missing_results: false };
-        if must_succeed {
-            self.check_no_group_is_behind().await?;
-        }
         let patience = if must_succeed { PATIENCE_TO_FAIL } else { PATIENCE_TO_WARN };
         let (mut changed_at, mut left) = (Instant::now(), self.count_unpublished().await?);
         while left > 0 && changed_at.elapsed() < patience {
@@ -135,22 +123,10 @@ impl<'a> Results<'a> {
             return Err(Unpublished(left).into());
         } else if left > 0 {
             tracing::warn!(
-                "Kafka may lack up to {left} results of the events that the tables hold, and a new \
-                 ledger will not publish those"
+                "Kafka may lack up to {left} results of the events that the tables hold"
             );
         }
         Ok(())
-    }
-
-    /// An ended ledger serves no native topic, but a restore of its backup does. If it starts over
-    /// instead, the new ledger is refused.
-    async fn check_no_group_is_behind(&self) -> Result<()> {
-        match self.checkpoint_store.group_behind(&self.manifest).await? {
-            Some(group) if Report::list(self.checkpoint_store).await?.is_empty() => {
-                Err(Unread(group).into())
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Asks the brokers. The results of a partition that gives no answer all count as unpublished.

@@ -14,10 +14,10 @@ use futures::stream::FuturesUnordered;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{CheckpointsConfig, Config, NodeConfig};
 use ledgerline_protocol::Epoch;
 use ledgerline_runtime::log::order::last_whole_epoch;
-use ledgerline_runtime::replay::{lock, temporary_folder, until_ended};
+use ledgerline_runtime::replay::until_ended;
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot, scan_starting_table};
@@ -25,12 +25,13 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
-use crate::ending::{Goal, Results, Unpublished, Unread, approve_end};
+use crate::ending::{Goal, Results, Unpublished, approve_end};
 use crate::replay::replay;
 
 pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
     acknowledged. To copy it without them, pass --accept-missing-events";
 
+const SALVAGE_PREFIX: &str = ".ledgerline-salvaged-";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough for a shard to recover and then make the checkpoint.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,7 +46,7 @@ pub async fn export(
     format: Format,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_up_to_date(&application, config, false).await?;
-    write(application, checkpoint_store, out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
 }
 
 /// As [`export`], but a replay goes on without Kafka even if the log servers have restarted. Should
@@ -57,7 +58,7 @@ pub async fn export_accepting_missing_results(
     format: Format,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_up_to_date(&application, config, true).await?;
-    write(application, checkpoint_store, out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
 }
 
 /// As [`export`], for a ledger that is meant to run on. It fails if no node runs.
@@ -68,7 +69,7 @@ pub async fn export_running(
     format: Format,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_after_checkpoint(&application, config).await?;
-    write(application, checkpoint_store, out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
 }
 
 /// As [`export`], but of the newest checkpoint that exists, which needs nothing but the checkpoint
@@ -80,12 +81,13 @@ pub async fn export_accepting_missing_events(
     format: Format,
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
-    write_of(application, (checkpoint_store, true), out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
 }
 
 /// As [`export_accepting_missing_events`]. But if the ledger is halted because its order log has lost
 /// batches, this also holds the events that the log still has, as far as they can be replayed. It
-/// changes nothing in the order log, in the checkpoint store or in Kafka.
+/// changes nothing in the order log, in the checkpoint store or in Kafka. The replay's checkpoint is
+/// kept in a hidden folder of the export, so that a new ledger can continue it.
 pub async fn export_what_is_left(
     application: Arc<Application>,
     config: &Config,
@@ -94,7 +96,8 @@ pub async fn export_what_is_left(
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
     if !checkpoint_store.is_halted_for_order_log().await? {
-        return write_of(application, (checkpoint_store, true), out, format).await;
+        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, format)
+            .await;
     }
     let salvage = async {
         ensure!(has_running_log_server(config, &checkpoint_store).await?, "no log server runs");
@@ -102,13 +105,13 @@ pub async fn export_what_is_left(
             return Ok(None);
         }
         eprintln!("The ledger is halted, so this process replays what is left of the order log.");
-        let folder = temporary_folder()?;
-        let locked = lock(folder.path())?;
+        std::fs::create_dir_all(out)?;
+        let folder = tempfile::Builder::new().prefix(SALVAGE_PREFIX).tempdir_in(out)?;
         let checkpoints = checkpoint_store.copy_without_halt(folder.path()).await?;
         let copy = CheckpointStore::open(&checkpoints)?;
-        replay(&application, &Config { checkpoints, ..config.clone() }, &copy, Goal::Salvage)
-            .await?;
-        anyhow::Ok(Some((copy, (locked, folder))))
+        let config = Config { checkpoints, ..config.clone() };
+        replay(&application, &config, &copy, Goal::Salvage).await?;
+        anyhow::Ok(Some((copy, config.checkpoints, folder)))
     };
     let salvaged = salvage.await.unwrap_or_else(|error| {
         eprintln!(
@@ -117,8 +120,19 @@ pub async fn export_what_is_left(
         );
         None
     });
-    let (store, _scratch) = salvaged.unzip();
-    write_of(application, (store.unwrap_or(checkpoint_store), true), out, format).await
+    let Some((copy, location, folder)) = salvaged else {
+        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, format)
+            .await;
+    };
+    let snapshot = write(application, (copy, Some(&location)), out, format).await?;
+    let kept = folder.keep();
+    for entry in std::fs::read_dir(out)?.flatten() {
+        let name = entry.file_name();
+        if name.to_string_lossy().starts_with(SALVAGE_PREFIX) && Some(&*name) != kept.file_name() {
+            std::fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(snapshot)
 }
 
 /// The snapshot that [`export`] would write, to be read without writing it.
@@ -175,17 +189,7 @@ pub async fn end_ledger(
         true => replay(application, config, &checkpoint_store, goal).await?,
         false => replay_here(application, config, &checkpoint_store, goal).await?,
     }
-    let last = checkpoint_store.newest_manifest().await?;
-    let end = last.epoch();
-    if config.kafka.is_none() && accepts_missing_results {
-        checkpoint_store.give_up_unread(end).await?;
-    }
-    // Events may have run since the groups were checked.
-    if let Some(group) = checkpoint_store.stranded_group(&last).await? {
-        tracing::warn!(
-            "consumer group `{group}` has unread records, which only a restore of a backup will serve"
-        );
-    }
+    let end = checkpoint_store.newest_manifest().await?.epoch();
     if config.kafka.is_some() && !accepts_missing_results {
         checkpoint_store.mark_all_published(end).await?;
     }
@@ -221,7 +225,7 @@ async fn replay_here(
                  --accept-missing-events to `snapshot export`, which then holds what is left",
             ))
         }
-        Err(error) if !error.is::<Unpublished>() && !error.is::<Unread>() => Err(error.context(format!(
+        Err(error) if !error.is::<Unpublished>() => Err(error.context(format!(
             "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
              again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"
         ))),
@@ -276,24 +280,17 @@ pub(crate) async fn open(
     Ok((checkpoint_store, identity))
 }
 
+/// Exports the newest checkpoint of a `store`, and names its `location` unless it is temporary.
 pub(crate) async fn write(
     application: Arc<Application>,
-    checkpoint_store: CheckpointStore,
+    (store, location): (CheckpointStore, Option<&CheckpointsConfig>),
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    write_of(application, (checkpoint_store, false), out, format).await
-}
-
-async fn write_of(
-    application: Arc<Application>,
-    (store, is_given_up): (CheckpointStore, bool),
-    out: &Path,
-    format: Format,
-) -> Result<Snapshot> {
+    let address = location.map(|location| tables::StoreAddress::all_of(location, out));
+    let address = address.transpose()?.unwrap_or_default();
     let out = out.to_owned();
-    let export =
-        move || tables::export_newest_of(&application, (&store, is_given_up), &out, format);
+    let export = move || tables::export_newest_of(&application, (&store, &address), &out, format);
     tokio::task::spawn_blocking(export).await?
 }
 

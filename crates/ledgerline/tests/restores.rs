@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline::embedded::{EmbeddedLedger, Options};
+use ledgerline::embedded::{EmbeddedLedger, Options, StartingPoint};
 use ledgerline::reconfiguration::{Activation, activate_version};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Timers, Transaction};
 use ledgerline_backup::{Backup, Moment, Settings};
@@ -99,9 +99,9 @@ async fn run<T>(
     work: impl AsyncFnOnce(&Config) -> T,
 ) -> Result<T, String> {
     let (dir, listen) = (site.join(name), Some("127.0.0.1:0".into()));
-    let options = Options { dir, listen, memory_mib: Some(1024), ..Options::default() };
-    let backup = moment.map(|moment| (backup_in(site), moment));
-    let ledger = EmbeddedLedger::open_or_restore(Arc::new(application), &options, backup).await;
+    let options = Options { dir, listen, memory_mib: Some(1024), accept_missing_events: true, ..Options::default() };
+    let from = moment.map(|moment| StartingPoint::Backup(backup_in(site).into(), moment));
+    let ledger = EmbeddedLedger::open_from(Arc::new(application), &options, from.unwrap_or_default()).await;
     let ledger = ledger.map_err(|error| format!("{error:#}"))?;
     let (config, mut done) = (ledger.config().clone(), None);
     ledger.run(Box::pin(async { done = Some(work(&config).await) })).await.unwrap();

@@ -110,8 +110,7 @@ fn a_forgotten_request_is_always_refused_and_a_new_one_only_if_its_time_is_not_t
     forget(&mut window, [900_000], 0);
     forget(&mut window, [800_000, 800_001, u64::MAX], 4);
     forget(&mut window, 100..200, 4);
-    window.refuse_times(&[(700_000, 700_000)]);
-    for untraced_ms in [100, 198, 700_000, 900_000] {
+    for untraced_ms in [100, 198, 900_000] {
         assert_eq!(refusals(&window, untraced_ms), [true, true], "{untraced_ms}");
     }
     for traced_ms in [199, 800_000, 800_001, u64::MAX] {

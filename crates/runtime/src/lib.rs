@@ -9,6 +9,7 @@ extern crate ledgerline_planted;
 pub mod backup;
 mod calendar;
 pub mod checkpoint;
+pub mod creation;
 pub mod defaults;
 mod driver;
 pub mod gateway;

@@ -20,8 +20,8 @@ use super::parquet_columns::{RowGroup, TooWide};
 use super::parquet_writer::ParquetFile;
 use super::snapshot::checksum_of;
 use super::{
-    Draft, Format, MAX_RESTARTS, Origin, Snapshot, csv, is_missing, progress_bar, source_positions,
-    workers,
+    Draft, Format, MAX_RESTARTS, Origin, Snapshot, StoreAddress, csv, is_missing, progress_bar,
+    source_positions, workers,
 };
 
 /// Exports the newest complete checkpoint into the folder `out`. An earlier export of the same
@@ -33,13 +33,13 @@ pub fn export_newest(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    export_newest_of(application, (checkpoint_store, false), out, format)
+    export_newest_of(application, (checkpoint_store, &[]), out, format)
 }
 
-/// As [`export_newest`], and notes whether the ledger [is given up](Origin::is_given_up).
+/// As [`export_newest`], and notes the store's `address`, so that a new ledger can continue from there.
 pub fn export_newest_of(
     application: &Arc<Application>,
-    (checkpoint_store, is_given_up): (&CheckpointStore, bool),
+    (checkpoint_store, address): (&CheckpointStore, &[StoreAddress]),
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
@@ -47,8 +47,7 @@ pub fn export_newest_of(
     let (draft, mut restarts) = (Draft::begin(out)?, 0);
     loop {
         let manifest = block_on(checkpoint_store.newest_manifest())?;
-        match write(application, (checkpoint_store, is_given_up), &manifest, (out, &draft), format)
-        {
+        match write(application, (checkpoint_store, address), &manifest, (out, &draft), format) {
             Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
             written => return finish(draft, written),
         }
@@ -65,7 +64,7 @@ pub fn export(
     format: Format,
 ) -> Result<Snapshot> {
     let draft = Draft::begin(out)?;
-    let written = write(application, (checkpoint_store, false), manifest, (out, &draft), format);
+    let written = write(application, (checkpoint_store, &[]), manifest, (out, &draft), format);
     finish(draft, written)
 }
 
@@ -89,7 +88,7 @@ fn finish(draft: Draft, written: Result<Written>) -> Result<Snapshot> {
 
 fn write(
     application: &Arc<Application>,
-    (checkpoint_store, is_given_up): (&CheckpointStore, bool),
+    (checkpoint_store, address): (&CheckpointStore, &[StoreAddress]),
     manifest: &Manifest,
     (out, draft): (&Path, &Draft),
     format: Format,
@@ -104,7 +103,7 @@ fn write(
     );
     let plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    let origin = block_on(Origin::of((checkpoint_store, is_given_up), manifest, application))?;
+    let origin = Origin::of(&identity, &manifest.checkpoint, address);
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
         Ok(replaced) => replaced,
         Err(reason) => {

@@ -39,7 +39,7 @@ pub use self::export::{CsvStream, export, export_newest, export_newest_of};
 pub use self::generate::generate_share;
 pub use self::import::{are_tables_gone, digest_of_tables, import, scan_starting_table};
 pub use self::index::{indexer, try_index};
-pub use self::origin::Origin;
+pub use self::origin::{Origin, StoreAddress};
 pub use self::out_folder::commit_generated;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 

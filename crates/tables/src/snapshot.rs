@@ -89,8 +89,22 @@ impl Snapshot {
     /// whoever edits a table changes them.
     fn checksum(&self) -> String {
         let rows = self.rows.keys().map(|table| (table.clone(), 0)).collect();
-        let covered = Snapshot { rows, checksums: BTreeMap::new(), ..self.clone() };
-        format!("{:016x}", xxh3_64(&serde_json::to_vec(&covered).expect("it is plain data")))
+        let covered = Snapshot { rows, checksums: BTreeMap::new(), origin: None, ..self.clone() };
+        let mut json = serde_json::to_string(&covered).expect("it is plain data");
+        if let Some(origin) = &self.origin {
+            json.insert_str(json.len() - 1, &format!(r#","origin":{}"#, origin.covered_json()));
+        }
+        format!("{:016x}", xxh3_64(json.as_bytes()))
+    }
+
+    /// Fails unless the tables in `folder` are as they were exported. It blocks.
+    pub fn check_unedited(&self, folder: &Path) -> Result<()> {
+        for table in self.rows.keys() {
+            let path = self.format.path(folder, table);
+            let found = checksum_of(&path)?;
+            ensure!(self.checksums.get(table) == Some(&found), "{} was changed", path.display());
+        }
+        Ok(())
     }
 }
 

@@ -54,8 +54,8 @@ impl Demo {
         accounts.write_tables(&tables)?;
         let options = Options {
             accept_missing_results: false,
-            accept_repeated_requests: false,
-            accept_changed_topics: false,
+            accept_missing_events: false,
+            tables_only: false,
             change_feed: Vec::new(),
             application_unchanged: false,
             dir: folder.path().join("ledger"),

@@ -167,7 +167,7 @@ impl Config {
 
     /// The settings of a ledger that succeeds one with the `old` settings: this file's where it has
     /// any, and otherwise the old. Risks are accepted only by the file.
-    pub fn settings_after(&self, old: Option<&LedgerSettings>) -> LedgerSettings {
+    fn settings_after(&self, old: Option<&LedgerSettings>) -> LedgerSettings {
         let own = self.ledger_settings();
         let Some(old) = old.cloned() else { return own };
         let trim = self
@@ -188,8 +188,8 @@ impl Config {
         }
     }
 
-    /// As [`Self::settings_after`], for a ledger that takes over the old one's records and keys. It
-    /// shortens no limit, whatever the file says.
+    /// The settings of a ledger that takes over an `old` one's records and keys. It inherits those that
+    /// this file leaves out, and shortens no limit, whatever the file says.
     pub fn settings_restoring(&self, old: Option<&LedgerSettings>) -> LedgerSettings {
         let mut settings = self.settings_after(old);
         for (limit, old) in LIMITS.iter().zip(old.into_iter().cycle()) {

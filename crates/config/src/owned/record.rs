@@ -1,7 +1,6 @@
 //! A ledger's record of its settings, and the ways in which that changes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -44,13 +43,6 @@ impl SettingsRecord {
     /// The settings by which records may be deleted, unless those are not known yet.
     pub fn for_deleting(self) -> Option<LedgerSettings> {
         (!self.is_provisional).then_some(self.current)
-    }
-
-    /// The longest idempotency window that a client can have been promised, unless that is not known yet.
-    pub fn longest_idempotency_window(&self) -> Option<Duration> {
-        let windows =
-            self.former.iter().chain([&self.current]).map(LedgerSettings::idempotency_window);
-        windows.max().filter(|_| !self.is_provisional)
     }
 
     /// The settings that a replica goes by. It asks no registry that may be the wrong one.

@@ -1,11 +1,9 @@
 //! `checkpoints`: what a checkpoint store alone can be restored to.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
-use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::{LaneState, Partition, SourceState};
+use ledgerline_runtime::creation::open_store;
 use serde_json::json;
 
 use crate::Application;
@@ -55,18 +53,4 @@ impl Checkpoints {
         }
         Ok(())
     }
-}
-
-/// Opens a checkpoint store that a command line names. A bucket is reached as `usual` is.
-pub(super) fn open_store(named: &str, usual: &CheckpointsConfig) -> Result<CheckpointStore> {
-    let path = Path::new(named);
-    if path.is_file() {
-        return Ok(CheckpointStore::open(&CheckpointsConfig::load(path)?)?);
-    }
-    ensure!(named.contains("://") || path.is_dir(), "there is no file or folder {named}");
-    Ok(CheckpointStore::open(&CheckpointsConfig {
-        url: named.into(),
-        more: Vec::new(),
-        ..usual.clone()
-    })?)
 }

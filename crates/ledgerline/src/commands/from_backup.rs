@@ -1,20 +1,14 @@
 //! `--from-backup`, for the commands that start a ledger or export one.
 
 use std::process;
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use ledgerline_backup::{Backup, Moment};
-use ledgerline_checkpoints::CheckpointStore;
-use ledgerline_config::{CheckpointsConfig, Config};
-use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
+use ledgerline_backup::Moment;
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::Epoch;
-use ledgerline_runtime::backup::{ONLY_A_COPY, Positions, Restore};
-use ledgerline_tables::source_positions;
 
 use super::backup::location;
-use super::origin::bequeath_sources;
-use crate::{Application, Timestamp, inherited};
+use crate::Timestamp;
 
 /// A moment of a backup, if the command line names one.
 #[derive(Clone, Debug, clap::Args)]
@@ -39,7 +33,7 @@ impl FromBackup {
         let Some(named) = &self.from_backup else {
             ensure!(
                 self.epoch.is_none(),
-                "--epoch needs --from-backup, or for `init`, --from-store"
+                "--epoch needs --from-backup, or for a new ledger, --from-store"
             );
             return Ok(None);
         };
@@ -53,61 +47,4 @@ impl FromBackup {
         command.args(self.epoch.map(|epoch| format!("--epoch={epoch}")));
         command.args(self.at.map(|time| format!("--at={time}")));
     }
-}
-
-/// Creates the cluster's ledger that `config` describes. As in any `init`, no topic is created until
-/// all else has succeeded, and the identity comes last.
-pub(super) async fn init(
-    application: &Arc<Application>,
-    (config, target): (&Config, &CheckpointStore),
-    (location, moment): &(CheckpointsConfig, Moment),
-    (start, accepts_missing_results): (Option<Start>, bool),
-) -> Result<()> {
-    target.check_vacant().await?;
-    let backup = Backup::open(location).await?;
-    let mut restore = Restore::find(application, backup, *moment).await?;
-    let (old, layout) = (restore.identity().await?, restore.layout(config).await?);
-    let version = old.version_in(application)?;
-    restore.claim(target).await?;
-    let mut existing = None;
-    if let Some(brokers) = &config.kafka {
-        existing =
-            Some((brokers, kafka::prepare_existing(brokers, (version, &layout), target).await?));
-    }
-    restore.replay(&config.tuning, Some(target)).await?;
-    if !accepts_missing_results {
-        restore.check_leaves_nothing_unread(config).await?;
-    }
-
-    let mut topics = None;
-    if let Some((brokers, existing)) = existing {
-        let checkpoint = restore.store().newest_manifest().await?.checkpoint;
-        let applied = &source_positions(version, &old, &checkpoint);
-        let starts_at = async |topics: &Prepared| {
-            kafka::patiently(|| topics.starts_at(brokers, version, start, applied, target)).await
-        };
-        starts_at(&existing).await?;
-        let mut prepared = kafka::prepare(brokers, (version, &layout), target).await?;
-        // A mere copy must not delete records that the original or its heir may need.
-        if restore.is_original_gone().await? {
-            bequeath_sources(applied, start, &mut prepared.identity);
-        }
-        let names = TopicNames::new(brokers, version, &layout);
-        for source in names.streams().map(|stream| names.source(stream)) {
-            if !prepared.identity.created_sources.contains(source) {
-                println!("The source {source} existed already, so the ledger will never trim it.");
-            }
-        }
-        let starts = starts_at(&prepared).await?;
-        topics = Some((prepared.identity, starts));
-    }
-    let advice = inherited::note((config, target), (application, version), &layout).await?;
-    restore.create_ledger((config, target), rand::random(), topics).await?;
-    println!("Restored {}.\nCreated the ledger in {}.", restore.describe(), target.url());
-    println!("{}", Positions::load(target).await?);
-    advice.inspect(|advice| println!("{advice}"));
-    if !restore.takes_over() {
-        println!("{ONLY_A_COPY}");
-    }
-    Ok(())
 }

@@ -1,126 +1,127 @@
-//! Where `init` takes a ledger's starting tables from, and which events those include.
+//! The flags by which `init` and `local up` name what a new ledger starts from.
 
 use std::path::{Path, PathBuf};
+use std::process;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use ledgerline_checkpoints::{CheckpointStore, Manifest, StartingTables};
-use ledgerline_config::identity::KafkaIdentity;
-use ledgerline_kafka_connector::Start;
-use ledgerline_protocol::{Epoch, Layout};
-use ledgerline_tables::{self as tables, Snapshot, SourcePositions, TopicPositions};
-use tokio::task::spawn_blocking;
+use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_protocol::Epoch;
+use ledgerline_runtime::creation::{Provenance, StartingPoint, open_store};
 
+use super::from_backup::FromBackup;
 use crate::Application;
+use crate::snapshot::{self, MAY_LACK_EVENTS};
 
-pub(super) enum Origin {
-    /// Without a folder, every table is empty.
-    Folder(Option<PathBuf>),
-    /// Another ledger's checkpoint, by default its newest.
-    Store(CheckpointStore, Option<u64>),
+#[derive(Debug, clap::Args)]
+pub struct OriginFlags {
+    /// A folder with the starting tables, as CSV or Parquet. An export continues its ledger, from the
+    /// checkpoint store that it names. Only a new ledger reads it.
+    #[arg(long, value_name = "TABLES")]
+    from: Option<PathBuf>,
+    /// Loads only the tables of an export or a store, without idempotency keys, records, groups or
+    /// settings. A retry of a request to the old ledger runs again.
+    #[arg(long)]
+    tables_only: bool,
+    /// Continues a ledger that has not ended, or a backup that is not fenced, though the original may
+    /// have acknowledged later events. Nothing stops that original.
+    #[arg(long)]
+    accept_missing_events: bool,
+    /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
+    #[arg(long)]
+    accept_missing_results: bool,
+    #[command(flatten)]
+    stores: FromStores,
 }
 
-/// Which events some tables include. Tables that were written by hand have the default.
-#[derive(Default, PartialEq)]
-pub(super) struct Past {
-    pub positions: SourcePositions,
-    pub ledger: tables::Origin,
+/// Another ledger's store or backup, if the command line names one.
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("origin").args(["from", "from_store", "from_backup"]))]
+#[command(group = clap::ArgGroup::new("whole").args(["tables_only", "from_backup"]))]
+pub struct FromStores {
+    /// Continues another ledger, named by its configuration file, or by the URL or folder of its
+    /// checkpoint store. --epoch may name a checkpoint that `checkpoints` lists.
+    #[arg(long, value_name = "STORE")]
+    from_store: Option<String>,
+    #[command(flatten)]
+    backup: FromBackup,
 }
 
-impl Past {
-    /// Whether a new ledger takes the old one's place, and is no mere copy beside it. With Kafka the
-    /// sources tell. Without it nothing does, and the cautious answer is yes.
-    pub fn is_continued_by(&self, kafka: Option<&KafkaIdentity>, start: Option<Start>) -> bool {
-        let mut topic_ids = kafka.iter().flat_map(|kafka| kafka.topic_ids.values());
-        let takes_sources = matches!(start, Some(Start::Export | Start::ExportSkippingLost))
-            || topic_ids.any(|id| self.positions.values().any(|old| old.topic_id == *id));
-        self.ledger.is_final
-            || self.ledger.is_embedded
-            || self.ledger.has_log_servers && (self.positions.is_empty() || takes_sources)
-    }
-}
-
-/// Has a new ledger trim those of its sources that the old one trimmed. The old one no longer uses
-/// them, as the new one has just claimed their results topics.
-pub(super) fn bequeath_sources(
-    positions: &SourcePositions,
-    start: Option<Start>,
-    heir: &mut KafkaIdentity,
-) {
-    // The records that `latest` passes over have not run, so they are not ours to delete.
-    if start != Some(Start::Latest) {
-        let is_kept = |old: &&TopicPositions| heir.topic_ids.get(&old.topic) == Some(&old.topic_id);
-        let inherited = positions.values().filter(is_kept).filter(|old| old.is_trimmed);
-        heir.created_sources.extend(inherited.map(|old| old.topic.clone()));
-    }
-}
-
-impl Origin {
-    /// What the tables include at present.
-    pub async fn past(&self, application: &Arc<Application>) -> Result<Past> {
-        match self {
-            Origin::Folder(folder) => past_in(folder.as_deref()),
-            Origin::Store(source, epoch) => {
-                let (store, epoch) = (source.clone(), epoch.map(Epoch));
-                let manifest = spawn_blocking(move || tables::checkpoint_to_copy(&store, epoch));
-                past_at(application, source, &manifest.await??).await
-            }
+impl FromStores {
+    /// What they name, or else the `folder`. A bucket is reached as `usual` is.
+    pub(super) fn or_folder(
+        &self,
+        folder: Option<&Path>,
+        usual: Option<&CheckpointsConfig>,
+    ) -> Result<StartingPoint> {
+        if let Some(named) = &self.from_store {
+            return Ok(StartingPoint::Store(named.clone(), self.backup.epoch.map(Epoch)));
         }
+        Ok(match self.backup.resolve(usual)? {
+            Some((location, moment)) => StartingPoint::Backup(location.into(), moment),
+            None => {
+                folder.map_or(StartingPoint::Nothing, |path| StartingPoint::Folder(path.into()))
+            }
+        })
+    }
+}
+
+impl OriginFlags {
+    /// What they say. A bucket is reached as `usual` is.
+    pub(super) fn resolve(&self, usual: Option<&CheckpointsConfig>) -> Result<Provenance> {
+        Ok(Provenance {
+            from: self.stores.or_folder(self.from.as_deref(), usual)?,
+            is_tables_only: self.tables_only,
+            accepts_missing_events: self.accept_missing_events,
+            accepts_missing_results: self.accept_missing_results,
+        })
     }
 
-    /// Writes the tables to `checkpoint_store`. It also returns the past of the tables that it
-    /// wrote, since a running ledger may have made a newer checkpoint or export by now.
-    pub async fn load(
-        self,
-        application: &Arc<Application>,
-        layout: &Layout,
-        checkpoint_store: &CheckpointStore,
-    ) -> Result<(StartingTables, Past)> {
-        let (own, layout, checkpoint_store) =
-            (application.clone(), layout.clone(), checkpoint_store.clone());
-        match self {
-            Origin::Folder(folder) => {
-                let import = move || {
-                    let past = past_in(folder.as_deref())?;
-                    let tables =
-                        tables::import(&own, &layout, folder.as_deref(), &checkpoint_store)?;
-                    ensure!(
-                        past == past_in(folder.as_deref())?,
-                        "the export was replaced while it was loaded; run `init` again"
-                    );
-                    Ok((tables, past))
-                };
-                spawn_blocking(import).await?
-            }
-            Origin::Store(source, epoch) => {
-                let (store, epoch) = (source.clone(), epoch.map(Epoch));
-                let copy = move || {
-                    tables::copy_checkpoint(&own, &layout, &store, epoch, &checkpoint_store)
-                };
-                let (tables, manifest) = spawn_blocking(copy).await??;
-                println!("Copied the tables of {} as of epoch {}", source.url(), manifest.epoch());
-                Ok((tables, past_at(application, &source, &manifest).await?))
-            }
+    /// Gives another command the same arguments.
+    pub(super) fn pass_to(&self, command: &mut process::Command) {
+        if let Some(tables) = &self.from {
+            command.arg("--from").arg(tables);
         }
+        command.args(self.stores.from_store.iter().map(|named| format!("--from-store={named}")));
+        self.stores.backup.pass_to(command);
+        command.args(self.tables_only.then_some("--tables-only"));
+        command.args(self.accept_missing_events.then_some("--accept-missing-events"));
+        command.args(self.accept_missing_results.then_some("--accept-missing-results"));
     }
 }
 
-fn past_in(folder: Option<&Path>) -> Result<Past> {
-    let Some(export) = folder.map(Snapshot::of_folder).transpose()?.flatten() else {
-        return Ok(Past::default());
-    };
-    // An export in the older format does not say, so it may be of a cluster that has run on.
-    let unknown = || tables::Origin { has_log_servers: true, ..Default::default() };
-    Ok(Past { positions: export.sources, ledger: export.origin.unwrap_or_else(unknown) })
-}
-
-async fn past_at(
+/// Brings the store of a ledger that has not ended up to date, as `snapshot export` does, before a new
+/// ledger starts from it.
+pub(super) async fn refresh_old_store(
     application: &Arc<Application>,
-    source: &CheckpointStore,
-    manifest: &Manifest,
-) -> Result<Past> {
-    let identity = source.identity_in(manifest.configuration).await?;
-    let version = identity.version_in(application)?;
-    let positions = tables::source_positions(version, &identity, &manifest.checkpoint);
-    Ok(Past { positions, ledger: tables::Origin::of((source, false), manifest, version).await? })
+    provenance: &Provenance,
+    usual: &CheckpointsConfig,
+) -> Result<()> {
+    let StartingPoint::Store(named, epoch) = &provenance.from else { return Ok(()) };
+    let old = open_store(named, usual)?.for_a_long_command();
+    let can_update = Path::new(named).is_file() && epoch.is_none();
+    let update = async || {
+        let config = Config::load(Path::new(named))?;
+        snapshot::open_up_to_date(application, &config, false).await
+    };
+    if provenance.accepts_missing_events {
+        // An embedded ledger's order log is at hand, unless it is lost.
+        if can_update
+            && !old.identity_in(0).await?.is_cluster()
+            && let Err(error) = update().await
+        {
+            tracing::warn!("taking the old ledger's last checkpoint as it is: {error:#}");
+        }
+    } else if provenance.is_tables_only
+        && snapshot::has_run(&old).await?
+        && !old.is_final(epoch.unwrap_or(old.newest_manifest().await?.epoch())).await?
+    {
+        ensure!(
+            can_update,
+            "name the old ledger's configuration file and no --epoch, and the copy will hold every \
+             event. {MAY_LACK_EVENTS}"
+        );
+        update().await?;
+    }
+    Ok(())
 }

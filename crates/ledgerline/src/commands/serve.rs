@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::from_backup::FromBackup;
+use ledgerline_config::CheckpointsConfig;
+use ledgerline_runtime::creation::StartingPoint;
+
+use super::origin::{FromStores, refresh_old_store};
 use crate::embedded::{EmbeddedLedger, Options};
 use crate::reconfiguration::{Change, apply_change};
 use crate::{Application, shutdown_signal};
@@ -12,18 +15,22 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// The arguments of `serve`.
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("origin").args(["from", "from_backup"]))]
 pub struct Serve {
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
-    backup: FromBackup,
+    stores: FromStores,
 }
 
 pub(super) async fn run(command: Serve, application: Arc<Application>) -> anyhow::Result<()> {
-    let (options, backup) = (command.options, command.backup.resolve(None)?);
+    let Serve { options, stores } = command;
+    let from = stores.or_folder(options.from.as_deref(), None)?;
+    if matches!(from, StartingPoint::Store(..)) && !EmbeddedLedger::exists_in(&options.dir).await? {
+        let provenance = options.provenance(from.clone());
+        refresh_old_store(&application, &provenance, &CheckpointsConfig::default()).await?;
+    }
     let name = application.name().to_owned();
-    let ledger = EmbeddedLedger::open_or_restore(application.clone(), &options, backup).await?;
+    let ledger = EmbeddedLedger::open_from(application.clone(), &options, from).await?;
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
     if let Some(kafka) = &ledger.config().nodes[0].kafka {

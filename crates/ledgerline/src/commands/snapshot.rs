@@ -50,7 +50,7 @@ pub enum Snapshot {
         #[arg(long = "final", conflicts_with_all = ["last_checkpoint", "accept_missing_events", "from_backup"])]
         is_final: bool,
         /// Goes on without Kafka, even if the order log has yet to be checked against the results there.
-        /// With --final, it gives up the results that Kafka lacks, and the unread records of native topics.
+        /// With --final, it gives up the results that Kafka lacks.
         #[arg(long, conflicts_with = "from_backup")]
         accept_missing_results: bool,
     },
@@ -81,7 +81,7 @@ impl Snapshot {
             let snapshot = loop {
                 restore.replay(&tuning, None).await?;
                 let store = restore.store().clone();
-                match snapshot::write(application.clone(), store, out, format).await {
+                match snapshot::write(application.clone(), (store, None), out, format).await {
                     Ok(snapshot) => break snapshot,
                     Err(error) => restore.fall_back(error).await?,
                 }

@@ -61,10 +61,6 @@ impl Traces {
         latest.sort_unstable();
         latest.dedup();
     }
-
-    pub fn add_untraced(&mut self, spans: &[(u64, u64)]) {
-        self.untraced.add_spans(spans);
-    }
 }
 
 /// A seal's entry differs from its request's key in these bits too.

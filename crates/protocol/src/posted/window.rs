@@ -180,29 +180,10 @@ impl KeyWindow {
         window
     }
 
-    /// The `Idempotency-Time` of every request that these lanes have ever ordered, as spans.
-    pub fn times_ever(lanes: &[LaneState]) -> Vec<(u64, u64)> {
-        let mut times = Times::default();
-        lanes.iter().for_each(|lane| times.add_all(&lane.keys.times()));
-        times.spans().to_vec()
-    }
-
     fn times(&self) -> Times {
         let mut times = self.forgotten_times.clone();
         self.cohorts.iter().for_each(|cohort| times.add_all(&cohort.times));
         times
-    }
-
-    /// Refuses every request with a time in these spans, as another ledger may have run it.
-    pub fn refuse_times(&mut self, spans: &[(u64, u64)]) {
-        self.forgotten_times.add_spans(spans);
-        self.traces.iter_mut().for_each(|traces| traces.add_untraced(spans));
-    }
-
-    /// How long the last of its keys' windows still lasts, at the lane's time `now`.
-    pub fn time_left(&self, now: LedgerTime) -> Duration {
-        let open = self.cohorts.iter().filter(|cohort| cohort.ended.is_none());
-        Duration::from_millis(open.map(|it| it.ends.0.saturating_sub(now.0)).max().unwrap_or(0))
     }
 
     /// Whether the lane has never had a posted event, and refuses none.

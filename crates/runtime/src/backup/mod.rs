@@ -5,6 +5,7 @@ mod fence_watch;
 mod lease;
 pub(crate) mod log;
 mod positions;
+mod predecessor;
 mod restore;
 mod source;
 mod stopwatch;
@@ -15,9 +16,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
-use ledgerline_backup::{Follower, Settings, Totals};
+use ledgerline_backup::{Follower, Heir, Settings, Totals};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
@@ -27,9 +28,10 @@ pub(crate) use self::fence_watch::FenceWatch;
 pub use self::lease::{LeaseRequest, end_lease, grant_lease};
 pub use self::log::BackedUp;
 pub use self::positions::Positions;
+pub use self::predecessor::{Predecessor, StoredCheckpoint};
 pub use self::restore::Restore;
 pub use self::source::open_whole_log;
-pub use self::successor::{ONLY_A_COPY, check_restored};
+pub(crate) use self::successor::check_restored;
 pub use self::watch::BackupStatus;
 pub(crate) use self::watch::Backups;
 use crate::status::addressed_to;
@@ -72,6 +74,11 @@ async fn start(
     loop {
         let attempt = async {
             let ledger = store.identity_in(0).await?.ledger;
+            ensure!(
+                !Heir::has_succeeded(store).await?,
+                "another ledger has taken over from that in {}; back up the new one",
+                store.url()
+            );
             if config.is_cluster() && store.log_servers().await?.is_none() {
                 return Ok(None);
             }

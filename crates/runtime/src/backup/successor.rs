@@ -1,4 +1,4 @@
-//! Making a new ledger of a restored moment.
+//! Making a new ledger of its predecessor's checkpoint.
 //!
 //! The step is that of a reconfiguration: only the checkpoint's manifest is rewritten for the new
 //! layout. So epochs, offsets, keys and sequences go on as they were, in an order log that is empty.
@@ -16,41 +16,38 @@ use ledgerline_protocol::{
 use ledgerline_registry::{Derivation, derive_layout, schema_sections, withdrawals};
 
 use super::restore::copy;
-use super::{Positions, Restore};
+use super::{Positions, Predecessor};
 
-/// What to tell an operator whose restore has not [taken over](Restore::takes_over).
-pub const ONLY_A_COPY: &str = "It is a copy, and another ledger may answer too. To take over, run \
-    `backup fence`, and restore without --epoch or --at.";
 /// That of every restored ledger's first epochs.
 const CONFIGURATION: u32 = 1;
 
-impl Restore {
+impl Predecessor {
     /// The layout that `config` gives the new ledger. It keeps all that the file does not mention.
     /// It refuses whatever would keep that ledger from starting.
     pub async fn layout(&self, config: &Config) -> Result<Layout> {
-        self.backup.check_not_half_fenced().await?;
         let old = self.identity().await?;
-        let version = old.version_in(&self.application)?;
+        let version = old.version_in(self.application())?;
         self.store().check_forms(&old, version).await?;
         let derivation = Derivation::Restore(&old.layout);
-        let layout = derive_layout(config, (&self.application, version), derivation).await?;
+        let layout = derive_layout(config, (self.application(), version), derivation).await?;
         ensure!(
-            self.settings(config).await?.schema_registry.is_some()
+            self.inherited_settings(config).await?.schema_registry.is_some()
                 || layout.routes.iter().all(|route| !route.uses_registry),
-            "the ledger decodes events by a schema registry, whose address the backup does not hold. \
+            "the ledger decodes events by a schema registry, whose address it has not recorded. \
              Add [schema_registry] to the new ledger's configuration file"
         );
         Ok(layout)
     }
 
-    async fn settings(&self, config: &Config) -> Result<LedgerSettings> {
-        Ok(config.settings_restoring(self.backup.settings().await?.as_ref()))
+    async fn inherited_settings(&self, config: &Config) -> Result<LedgerSettings> {
+        Ok(config.settings_restoring(self.settings().await?.as_ref()))
     }
 
     /// A configuration `file` as it is written, with all that the new ledger inherits added.
     pub async fn complete(&self, file: &Config, layout: &Layout) -> Result<Config> {
-        let version = self.identity().await?.version_in(&self.application)?;
-        let mut file = file.inheriting(layout, version).following(&self.settings(file).await?);
+        let version = self.identity().await?.version_in(self.application())?;
+        let mut file =
+            file.inheriting(layout, version).following(&self.inherited_settings(file).await?);
         if file.schema_registry.is_some() {
             for (name, section) in schema_sections(layout, version) {
                 file.schemas.entry(name).or_insert(section);
@@ -59,31 +56,19 @@ impl Restore {
         Ok(file)
     }
 
-    /// Reserves the empty `target` for the new ledger, unless another ledger has taken over.
-    pub async fn claim(&self, target: &CheckpointStore) -> Result<()> {
-        if self.takes_over() {
-            self.backup.check_no_other_heir(target).await?;
-        }
-        Ok(target.claim().await?)
-    }
-
-    /// Whether the original will serve and publish nothing more, as it is fenced or has ended.
-    pub async fn is_original_gone(&self) -> Result<bool> {
-        Ok(self.takes_over() || self.identity().await?.configuration.has_ended)
-    }
-
-    /// After [`Restore::replay`], refuses to replace the original by a ledger of `config` that would lack
-    /// records which consumers may still be waiting for.
+    /// Once it is [reached](Self::reach), refuses to replace the original by a ledger of `config` that
+    /// would lack records which consumers may still be waiting for.
     pub async fn check_leaves_nothing_unread(&self, config: &Config) -> Result<()> {
         let Some(loss) = self.records_left_behind(config).await? else { return Ok(()) };
-        let (store, manifest) = (self.store(), self.store().manifest(self.epoch()).await?);
+        let lanes = self.manifest().await?.checkpoint.lanes;
         // Whoever has posted an event has had its result, but nobody has had a timer's.
-        let was_answered =
-            |partition: &Partition| partition.is_posted() && !self.application.has_timers();
+        let was_answered = |(partition, count): (Partition, u64)| {
+            count == 0 || partition.is_posted() && !self.application().has_timers()
+        };
         let is_harmless = !self.is_original_gone().await?
             || config.kafka.is_some()
-                && store.kept_records(&manifest).await?.keys().all(was_answered)
-                && store.group_behind(&manifest).await?.is_none();
+                && lanes.iter().flat_map(LaneState::result_counts).all(was_answered)
+                && lanes[0].consumer_groups.offsets().next().is_none();
         ensure!(
             is_harmless,
             "{loss}. No ledger was created. Restore to the same kind of topics, or pass \
@@ -94,13 +79,13 @@ impl Restore {
 
     /// Which records the ledger of `config` would not get, if any.
     async fn records_left_behind(&self, config: &Config) -> Result<Option<&'static str>> {
-        let (old, manifest) = (self.identity().await?, self.store().manifest(self.epoch()).await?);
+        let (old, manifest) = (self.identity().await?, self.manifest().await?);
         let loss = match (&old.kafka, &config.kafka) {
             (None, Some(_)) if !manifest.topics.is_empty() => {
                 "the records of native topics are not copied to an outside Kafka, so consumers will not \
                  find their unread results and outputs there"
             }
-            (Some(_), None) if !self.backup.was_all_published_at(self.epoch()).await? => {
+            (Some(_), None) if !self.was_all_published().await? => {
                 "results and outputs that were still unpublished are not copied to native topics"
             }
             _ => return Ok(None),
@@ -109,7 +94,7 @@ impl Restore {
         Ok(counts.any(|(_, count)| count > 0).then_some(loss))
     }
 
-    /// After [`Restore::replay`], creates the ledger that `config` describes in the `target`, which the
+    /// Once it is [reached](Self::reach), creates the ledger that `config` describes in the `target`, which the
     /// caller has claimed. One with an outside Kafka needs its topics, and where to begin its sources.
     pub async fn create_ledger(
         &self,
@@ -120,9 +105,12 @@ impl Restore {
         let (store, old, layout) =
             (self.store(), self.identity().await?, self.layout(config).await?);
         let (topics, starts) = kafka.unzip();
-        let republishes = old.kafka.is_some() && topics.is_some();
-        let manifest = store.manifest(self.epoch()).await?;
-        let version = old.version_in(&self.application)?;
+        // Consumers finish the old topics before a ledger starts over from its store.
+        let is_read = matches!(self, Predecessor::Store(_)) && self.was_all_published().await?;
+        let republishes = old.kafka.is_some() && topics.is_some() && !is_read;
+        let manifest = self.manifest().await?;
+        let epoch = manifest.epoch();
+        let version = old.version_in(self.application())?;
         crate::node::array_keys::check_widths(version, &old, store).await?;
         crate::defaults::check(store, version).await?;
         target.note_defaults(version, &store.defaults_of(version).await?).await?;
@@ -137,7 +125,7 @@ impl Restore {
         if let Some(starts) = starts {
             let mut oldest =
                 if republishes { store.oldest_results().await? } else { BTreeMap::new() };
-            if self.backup.was_all_published_at(self.epoch()).await? {
+            if self.was_all_published().await? {
                 oldest.retain(|partition, _| partition.output_id().is_none());
             }
             move_to_kafka(manifest, starts, &oldest)?;
@@ -158,24 +146,24 @@ impl Restore {
         files.extend(store.segments_of(contents.manifest.segment_epochs()).await?);
         copy(files, store, target).await?;
 
-        if self.backup.settings().await?.is_none() {
+        if self.settings().await?.is_none() {
             tracing::warn!(
-                "the backup does not hold the ledger's settings, so the retention and the \
+                "the old ledger's settings are not known, so the retention and the \
                  idempotency window are those of the new file; check them with `settings show`"
             );
         }
-        target.begin_settings(self.settings(config).await?, config).await?;
+        target.begin_settings(self.inherited_settings(config).await?, config).await?;
         let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;
         identity.configuration.ancestry = Some(Ancestry {
             parent: old.ledger,
-            epoch: self.epoch(),
+            epoch,
             founder: old.founder(),
             has_taken_over: Some(self.takes_over()),
         });
         if self.takes_over() {
-            self.backup.appoint_heir(target).await?;
+            self.appoint_heir(target).await?;
         }
         Ok(target.create_restored_ledger(&identity, contents, past).await?)
     }
@@ -214,8 +202,8 @@ fn move_to_kafka(
     }
     let mut origins = BTreeMap::<_, Vec<_>>::new();
     for (partition, count) in checkpoint.lanes.iter().flat_map(LaneState::result_counts) {
-        let mark =
-            Mark { count: oldest.get(&partition).copied().unwrap_or(count), ..Mark::default() };
+        let first = oldest.get(&partition).map_or(count, |&oldest| oldest.min(count));
+        let mark = Mark { count: first, ..Mark::default() };
         origins.entry(StreamTopic::for_results_of(partition)).or_default().push((partition, mark));
     }
     for (topic, origins) in origins {

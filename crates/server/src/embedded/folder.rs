@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_backup::Heir;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::ORDER_LOG_FOLDER;
 use ledgerline_support::folders::{create_durably, lock_patiently};
@@ -104,6 +106,12 @@ impl Folder {
         write().with_context(|| format!("cannot write {}", next.display()))
     }
 
+    /// Whether the ledger that was being made here may have been named as another's only successor.
+    pub async fn may_hold_an_heir(&self) -> bool {
+        let Ok(Some(store)) = store_in(&self.path) else { return false };
+        Heir::may_be_in(&store).await.unwrap_or(false)
+    }
+
     /// Removes what this process put into a folder that held nothing of a ledger before.
     pub fn leave_as_found(&self) {
         if self.held_a_config {
@@ -119,6 +127,12 @@ impl Folder {
             let _ = fs::remove_dir(&self.path);
         }
     }
+}
+
+/// The checkpoint store that a folder's configuration file names, if it has that file.
+pub(super) fn store_in(folder: &Path) -> Result<Option<CheckpointStore>> {
+    let file = folder.join(CONFIG_FILE);
+    file.exists().then(|| Ok(CheckpointStore::open(&Config::load(&file)?.checkpoints)?)).transpose()
 }
 
 /// A new volume has `lost+found`, and a shell may have sent this process's output to the folder.

@@ -12,23 +12,19 @@ mod folder;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use ledgerline_api::Application;
-use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
-use ledgerline_config::{CheckpointsConfig, Config, LONGEST_RECEIPT, NodeConfig, Tuning};
-use ledgerline_protocol::Checkpoint;
-use ledgerline_registry::{Derivation, derive_layout};
-use ledgerline_runtime::backup::{ONLY_A_COPY, Restore, check_restored};
+use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
+pub use ledgerline_runtime::creation::StartingPoint;
+use ledgerline_runtime::creation::{CreationPlan, NewLedger, Provenance, Succession, load};
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
-use ledgerline_tables::{self as tables, Snapshot};
-use tokio::task::spawn_blocking;
 
 use self::folder::{CHECKPOINTS_FOLDER, Folder, LOADING_FILE, remove};
 use crate::{Server, listen};
@@ -44,18 +40,21 @@ pub struct Options {
     /// The ledger's folder. A new ledger is made there if it is missing or empty.
     #[arg(long, value_name = "DIR")]
     pub dir: PathBuf,
-    /// A folder with the starting tables, as CSV or Parquet. Only a new ledger reads it.
+    /// A folder with the starting tables, as CSV or Parquet. An export continues its ledger, from the
+    /// checkpoint store that it names. Only a new ledger reads it.
     #[arg(long, value_name = "TABLES")]
     pub from: Option<PathBuf>,
+    /// Loads only the tables of an export or a store, without idempotency keys, records, groups or
+    /// settings. A retry of a request to the old ledger runs again.
+    #[arg(long)]
+    pub tables_only: bool,
+    /// Continues a ledger that has not ended, or a backup that is not fenced, though the original may
+    /// have acknowledged later events. Nothing stops that original.
+    #[arg(long)]
+    pub accept_missing_events: bool,
     /// Replaces a ledger, though unread or unpublished records of its topics stay behind.
     #[arg(long)]
     pub accept_missing_results: bool,
-    /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice.
-    #[arg(long)]
-    pub accept_repeated_requests: bool,
-    /// Inherits no streams, feeds or schemas from the ledger that the tables are from.
-    #[arg(long)]
-    pub accept_changed_topics: bool,
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
@@ -76,6 +75,18 @@ pub struct Options {
     pub application_unchanged: bool,
 }
 
+impl Options {
+    /// What these say about a new ledger that starts `from` there.
+    pub fn provenance(&self, from: StartingPoint) -> Provenance {
+        Provenance {
+            from,
+            is_tables_only: self.tables_only,
+            accepts_missing_events: self.accept_missing_events,
+            accepts_missing_results: self.accept_missing_results,
+        }
+    }
+}
+
 /// An embedded ledger whose folder this process has locked.
 pub struct EmbeddedLedger {
     node: Server,
@@ -87,23 +98,32 @@ pub struct EmbeddedLedger {
 impl EmbeddedLedger {
     /// Opens the ledger in a folder, or makes it. If making it fails, the folder is left as it was.
     pub async fn open(application: Arc<Application>, options: &Options) -> Result<Self> {
-        Self::open_or_restore(application, options, None).await
+        let from = options.from.clone().map_or(StartingPoint::Nothing, StartingPoint::Folder);
+        Self::open_from(application, options, from).await
     }
 
-    /// As [`Self::open`], but a new ledger is restored from a moment of a backup, if one is named.
-    pub async fn open_or_restore(
+    /// As [`Self::open`], but a new ledger starts `from` there, whatever [`Options::from`] says.
+    pub async fn open_from(
         application: Arc<Application>,
         options: &Options,
-        backup: Option<(CheckpointsConfig, Moment)>,
+        from: StartingPoint,
     ) -> Result<Self> {
         let folder = Folder::lock(&options.dir)?;
-        match Self::open_in(&folder, application, options, backup).await {
+        match Self::open_in(&folder, application, options, &options.provenance(from)).await {
             Ok((node, config, address)) => Ok(Self { node, config, address, _folder: folder }),
             Err(error) => {
-                folder.leave_as_found();
+                if !folder.may_hold_an_heir().await {
+                    folder.leave_as_found();
+                }
                 Err(error)
             }
         }
+    }
+
+    /// Whether `dir` holds a ledger.
+    pub async fn exists_in(dir: &Path) -> Result<bool> {
+        let Some(store) = folder::store_in(dir)? else { return Ok(false) };
+        Ok(store.identity().await?.is_some())
     }
 
     /// The address of the HTTP API.
@@ -130,7 +150,7 @@ impl EmbeddedLedger {
         folder: &Folder,
         application: Arc<Application>,
         options: &Options,
-        backup: Option<(CheckpointsConfig, Moment)>,
+        provenance: &Provenance,
     ) -> Result<(Server, Config, SocketAddr)> {
         let mut wanted = folder.read_config()?.unwrap_or_else(first_config);
         let named = options.listen.as_ref().unwrap_or(&wanted.nodes[0].http);
@@ -174,24 +194,24 @@ impl EmbeddedLedger {
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
         kafka_listener.map(|listener| node.serve_topics(listener)).transpose()?;
         if identity.is_none() {
-            let origin = (options, backup);
-            create(application, (folder, &config), checkpoint_store, origin).await?;
+            Box::pin(create(&application, (folder, &config), &checkpoint_store, provenance))
+                .await?;
             config = Config::load(&folder.config_file())?;
             node.node.reread(config.clone());
-        } else if let Some((location, moment)) = &backup {
-            let epoch = check_restored(&checkpoint_store, (location, *moment), true).await?.epoch;
+        } else if let Some(epoch) =
+            provenance.check_succeeded((&config.checkpoints, &checkpoint_store), true).await?
+        {
             tracing::info!("the ledger exists already, and was restored as of epoch {epoch}");
-        } else if let Some(from) = &options.from {
+        } else if let Some(from) = provenance.from.tables() {
             // A restart repeats the first command, whatever has become of its tables since. So only
             // a ledger that was made without any shows that they are meant to be loaded now.
             ensure!(
                 checkpoint_store.starting_digest().await? != Some(StartingTables::NOTHING_LOADED),
                 "{} holds a ledger already, which started empty. No tables were loaded. To start \
-                 from {}, name another --dir. To run the ledger that is there, leave out --from",
+                 from {from}, name another --dir. To run the ledger that is there, leave out --from",
                 options.dir.display(),
-                from.display(),
             );
-            tracing::warn!("the ledger exists already, so {} is not loaded", from.display());
+            tracing::warn!("the ledger exists already, so {from} is not loaded");
         }
         Ok((node, config, address))
     }
@@ -226,12 +246,11 @@ fn first_config() -> Config {
 
 /// Makes a new ledger. Its identity comes last, so a kill at any point leaves none.
 async fn create(
-    application: Arc<Application>,
+    application: &Arc<Application>,
     (home, config): (&Folder, &Config),
-    checkpoint_store: CheckpointStore,
-    (options, backup): (&Options, Option<(CheckpointsConfig, Moment)>),
+    checkpoint_store: &CheckpointStore,
+    provenance: &Provenance,
 ) -> Result<()> {
-    let (from, accepts_loss) = (&options.from, options.accept_missing_results);
     let folder = &config.nodes[0].dir;
     let order_log = folder.join(ORDER_LOG_FOLDER);
     ensure!(
@@ -242,91 +261,33 @@ async fn create(
         checkpoint_store.url(),
     );
     let loading = folder.join(LOADING_FILE);
-    match from.is_some() || backup.is_some() {
+    match !matches!(provenance.from, StartingPoint::Nothing) {
         true => File::create(&loading).and_then(|_| File::open(folder)?.sync_all())?,
         false => ensure!(
             !loading.exists(),
-            "{} was interrupted while it loaded its starting tables; pass --from again, or \
-             --from-backup",
+            "{} was interrupted while it loaded its starting tables; pass --from again, \
+             --from-store or --from-backup",
             folder.display(),
         ),
     }
-    let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
-    let origin = export.and_then(|export| export.origin);
-    origin.iter().try_for_each(|old| old.check_nothing_is_unread(accepts_loss))?;
-    let version = origin.as_ref().map_or(&application, |old| old.version_in(&application)).clone();
-    let mut identity = Identity::draw(&version, config, None);
-    if backup.is_none() {
-        let versions = (&*application, &*version);
-        let origin = origin.unwrap_or_default().giving_up_topics(options.accept_changed_topics);
-        let whole = origin.complete(config, &version).map_err(|error| origin.explain(error))?;
-        let layout = derive_layout(&whole, versions, Derivation::New).await;
-        identity.layout = layout.map_err(|error| origin.explain(error))?;
-    }
+    let id = Identity::draw(application, config, None).ledger;
+    let store = checkpoint_store;
+    let new = NewLedger { application, config, store, id, start: None, fixes_topics: false };
+    let plan = provenance.plan(new).await?;
     remove(&order_log)?;
-    Segments::create(&order_log, identity.ledger)?;
-    match backup {
-        Some(backup) => {
-            let place = (home, config, &checkpoint_store);
-            Box::pin(restore(application, place, identity.ledger, backup, accepts_loss)).await?
+    Segments::create(&order_log, id)?;
+    match plan {
+        CreationPlan::Load(tables) => load(new, tables).await?,
+        CreationPlan::Succeed(old) => {
+            let next = Succession::prepare(new, old, provenance.accepts_missing_results).await?;
+            // A later `layout apply` would take away whatever the file leaves out.
+            let whole = next.predecessor.complete(&home.written_config()?, &next.layout).await?;
+            home.update_config(&whole)?;
+            let account = next.finish().await?;
+            tracing::info!("{account}");
         }
-        None => import(version, (home, config), &checkpoint_store, &identity, options).await?,
     }
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);
     Ok(())
-}
-
-async fn restore(
-    application: Arc<Application>,
-    (folder, config, target): (&Folder, &Config, &CheckpointStore),
-    ledger: u64,
-    (location, moment): (CheckpointsConfig, Moment),
-    accepts_missing_results: bool,
-) -> Result<()> {
-    let mut restore = Restore::find(&application, Backup::open(&location).await?, moment).await?;
-    let layout = restore.layout(config).await?;
-    restore.claim(target).await?;
-    restore.replay(&config.tuning, Some(target)).await?;
-    if !accepts_missing_results {
-        restore.check_leaves_nothing_unread(config).await?;
-    }
-    // A later `layout apply` would take away whatever the file leaves out.
-    folder.update_config(&restore.complete(&folder.written_config()?, &layout).await?)?;
-    restore.create_ledger((config, target), ledger, None).await?;
-    tracing::info!("restored {}", restore.describe());
-    if !restore.takes_over() {
-        tracing::warn!("{ONLY_A_COPY}");
-    }
-    Ok(())
-}
-
-async fn import(
-    application: Arc<Application>,
-    (folder, config): (&Folder, &Config),
-    checkpoint_store: &CheckpointStore,
-    identity: &Identity,
-    options: &Options,
-) -> Result<()> {
-    let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
-    let (version, from) = (application.clone(), options.from.clone());
-    let waits = !options.accept_repeated_requests;
-    let import = move || {
-        let tables = tables::import(&version, &layout, from.as_deref(), &target)?;
-        let mut genesis = Checkpoint::genesis(&layout, []);
-        let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
-        let origin = export.and_then(|export| export.origin).unwrap_or_default();
-        origin.refuse_retries_in(&mut genesis);
-        if waits && (origin.is_final || origin.is_given_up) {
-            origin.wait_out_retries(LONGEST_RECEIPT);
-        }
-        anyhow::Ok((tables, genesis, origin))
-    };
-    let (tables, genesis, origin) = spawn_blocking(import).await??;
-    let origin = origin.giving_up_topics(options.accept_changed_topics);
-    // A later `layout apply` would take away whatever the file leaves out.
-    folder.update_config(&origin.complete(&folder.written_config()?, &application)?)?;
-    let settings = config.settings_after(origin.settings.as_ref());
-    checkpoint_store.begin_settings(settings, config).await?;
-    Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
 }

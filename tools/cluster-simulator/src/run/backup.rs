@@ -11,7 +11,10 @@ use ledgerline_backup::{Backup, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::Epoch;
-use ledgerline_runtime::backup::{Restore, follow};
+use ledgerline_runtime::backup::follow;
+use ledgerline_runtime::creation::{
+    CreationPlan, NewLedger, Provenance, StartingPoint, Succession,
+};
 use ledgerline_simulated_os::{self as os, MachineId, ProcessId};
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{Tables, millis};
@@ -229,12 +232,15 @@ async fn restore(
     (location, moment): (&CheckpointsConfig, Moment),
     config: &Config,
 ) -> Result<()> {
-    let (backup, application) = (Backup::open(location).await?, scenario.application(None));
-    let mut restore = Restore::find(&application, backup, moment).await?;
-    let target = CheckpointStore::open(&config.checkpoints)?;
-    restore.claim(&target).await?;
-    restore.replay(&config.tuning, Some(&target)).await?;
-    restore.create_ledger((config, &target), 1, None).await
+    let application = &scenario.application(None);
+    let store = &CheckpointStore::open(&config.checkpoints)?;
+    let new = NewLedger { application, config, store, id: 1, start: None, fixes_topics: false };
+    let from = StartingPoint::Backup(location.clone().into(), moment);
+    let provenance = Provenance { from, accepts_missing_events: true, ..Provenance::default() };
+    let CreationPlan::Succeed(old) = provenance.plan(new).await? else {
+        unreachable!("a backup is never loaded")
+    };
+    Succession::prepare(new, old, true).await?.finish().await.map(drop)
 }
 
 impl World {

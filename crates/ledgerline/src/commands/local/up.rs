@@ -1,6 +1,6 @@
 //! `local up` and `local down`.
 //!
-//! A first start either succeeds or leaves nothing behind, unless it has taken over from a backup.
+//! A first start either succeeds or leaves nothing behind, unless it has taken over from another ledger.
 //! Every later one only repairs.
 //! Ctrl-C or SIGTERM ends the processes that this start began, and no others.
 
@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_backup::{Backup, Moment};
+use ledgerline_backup::Heir;
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
-use ledgerline_runtime::backup::check_restored;
+use ledgerline_runtime::creation::StartingPoint;
 use ledgerline_security::TestFiles;
 use tokio::runtime::Handle;
 
@@ -23,7 +23,7 @@ use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in
 use super::node::this_executable;
 use super::shape::ShapeFlags;
 use super::{order_log, resize};
-use crate::commands::from_backup::FromBackup;
+use crate::commands::origin::OriginFlags;
 use crate::commands::reconfiguration::show_progress;
 use crate::reconfiguration::{Change, apply_change};
 use crate::{Application, shutdown_signal};
@@ -38,20 +38,8 @@ pub struct Up {
     dir: PathBuf,
     #[command(flatten)]
     shape: ShapeFlags,
-    /// A folder of starting tables, loaded when the cluster is created
-    #[arg(long, value_name = "TABLES", conflicts_with = "from_backup")]
-    from: Option<PathBuf>,
     #[command(flatten)]
-    backup: FromBackup,
-    /// Replaces a ledger, though unread or unpublished records of its topics stay behind
-    #[arg(long)]
-    accept_missing_results: bool,
-    /// Does not wait out the idempotency window of the ledger that the tables are from, so a retry may run twice
-    #[arg(long)]
-    accept_repeated_requests: bool,
-    /// Inherits no streams, feeds or schemas from the ledger that the tables are from
-    #[arg(long)]
-    accept_changed_topics: bool,
+    origin: OriginFlags,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     change_feed: Vec<String>,
@@ -83,7 +71,7 @@ impl Up {
     fn start(self, application: &Arc<Application>) -> Result<()> {
         application.check_overflow()?;
         ChangeFeedConfig::of(self.change_feed.clone()).check_tables(application)?;
-        self.backup.resolve(None)?;
+        let may_take_over = self.origin.resolve(None)?.may_take_over();
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
@@ -95,6 +83,11 @@ impl Up {
         }
         let cluster = match found {
             Some(cluster) if cluster.shape.created => self.repair(cluster, tuning, application)?,
+            // Its store may have the token by which the old ledger knows its only successor.
+            Some(interrupted) if may_take_over && self.shape.check(&interrupted.shape).is_ok() => {
+                interrupted.stop(Duration::ZERO);
+                self.start_or_remove(interrupted, tuning)?
+            }
             Some(interrupted) => {
                 interrupted.remove()?;
                 self.create(&dir, tuning)?
@@ -122,7 +115,7 @@ impl Up {
             let dir = cluster.dir.display();
             format!("{dir} holds a cluster of another layout; leave those flags out, use `local resize`, or name another --dir")
         })?;
-        if self.from.is_some() || !self.tune.is_empty() {
+        if self.origin.resolve(None)?.from.tables().is_some() || !self.tune.is_empty() {
             eprintln!("The cluster exists already, so --from and --tune have no effect.");
         }
         if !cluster.config_file().exists() {
@@ -152,9 +145,12 @@ impl Up {
 
     fn check_restored(&self, cluster: &Cluster) -> Result<()> {
         let own = Config::load(&cluster.config_file())?.checkpoints;
-        let Some((location, moment)) = self.backup.resolve(Some(&own))? else { return Ok(()) };
-        let store = CheckpointStore::open(&own)?.for_a_long_command();
-        block_on(check_restored(&store, (&location, moment), true)).map(drop)
+        let provenance = self.origin.resolve(Some(&own))?;
+        if provenance.may_take_over() || matches!(provenance.from, StartingPoint::Backup(..)) {
+            let store = CheckpointStore::open(&own)?.for_a_long_command();
+            block_on(provenance.check_succeeded((&own, &store), true))?;
+        }
+        Ok(())
     }
 
     fn confirm_unchanged(&self, cluster: &Cluster, application: &Arc<Application>) -> Result<()> {
@@ -166,7 +162,7 @@ impl Up {
     }
 
     fn create(&self, dir: &Path, tuning: Tuning) -> Result<Cluster> {
-        if let Some(tables) = &self.from {
+        if let StartingPoint::Folder(tables) = self.origin.resolve(None)?.from {
             ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         }
         let (mut shape, _reserved_ports) = self.shape.new_shape()?;
@@ -178,15 +174,19 @@ impl Up {
             eprintln!("Checkpoints go to a folder, as there can be no S3 server: {error}");
             shape.no_s3 = true;
         }
-        let mut cluster = Cluster::new(dir, shape);
+        let cluster = Cluster::new(dir, shape);
         cluster.check_vacant()?;
+        self.start_or_remove(cluster, tuning)
+    }
+
+    fn start_or_remove(&self, mut cluster: Cluster, tuning: Tuning) -> Result<Cluster> {
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {
-            if cluster.shape.created && self.may_take_over(&cluster) {
+            if self.may_have_taken_over(&cluster) {
                 cluster.stop(STOP_PATIENCE);
                 let _ = cluster.write_listing();
                 return Err(error.context(
-                    "the cluster did not start. It is kept, as it has taken over from the backup; \
-                     repeat this command once the cause is mended",
+                    "the cluster did not start. It is kept, as it may have taken over from the \
+                     old ledger; repeat this command once the cause is mended",
                 ));
             }
             // If removing is cut short, the next start must not take the remains for a cluster.
@@ -199,20 +199,21 @@ impl Up {
         Ok(cluster)
     }
 
-    /// The backup allows no other heir, and this one may have answered. So in doubt, it says yes.
-    fn may_take_over(&self, cluster: &Cluster) -> bool {
-        let own = Config::load(&cluster.config_file()).ok().map(|config| config.checkpoints);
-        match self.backup.resolve(own.as_ref()) {
-            Ok(Some((location, Moment::Latest))) => {
-                block_on(Backup::open(&location)).map_or(true, |backup| backup.fence().is_some())
-            }
-            resolved => resolved.is_err(),
-        }
+    /// The old ledger allows no other heir, and this one may have answered. So in doubt, it says yes.
+    fn may_have_taken_over(&self, cluster: &Cluster) -> bool {
+        let has_token = || {
+            let store = CheckpointStore::open(&Config::load(&cluster.config_file())?.checkpoints)?;
+            block_on(Heir::may_be_in(&store))
+        };
+        self.origin.resolve(None).is_ok_and(|provenance| provenance.may_take_over())
+            && cluster.config_file().exists()
+            && has_token().unwrap_or(true)
     }
 
     fn start_first_time(&self, cluster: &mut Cluster, tuning: Tuning) -> Result<()> {
         cluster.write_shape()?;
-        if let Some(dir) = cluster.secrets_dir() {
+        // The servers of a start that is resumed know the secrets of its first attempt.
+        if let Some(dir) = cluster.secrets_dir().filter(|_| !cluster.config_file().exists()) {
             TestFiles::create(&dir, &["localhost".into(), "127.0.0.1".into()])?;
         }
         cluster.write_config(tuning)?;
@@ -224,14 +225,7 @@ impl Up {
         init.arg("init").arg("--config").arg(cluster.config_file()).stdin(Stdio::null());
         // These brokers are new, so the starting tables include nothing that they hold.
         init.args(["--start", "earliest", "--fix-topics"]);
-        if let Some(tables) = &self.from {
-            // A trial cluster is a copy, and replaces no ledger.
-            init.arg("--from").arg(tables).arg("--accept-missing-events");
-        }
-        self.backup.pass_to(&mut init);
-        init.args(self.accept_missing_results.then_some("--accept-missing-results"));
-        init.args(self.accept_repeated_requests.then_some("--accept-repeated-requests"));
-        init.args(self.accept_changed_topics.then_some("--accept-changed-topics"));
+        self.origin.pass_to(&mut init);
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

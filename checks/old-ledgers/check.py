@@ -106,7 +106,7 @@ def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
             check_refusal(other, ledger, site / "refused")
         ledger.stop()
 
-        copy.start("--from", site / "export")
+        copy.start("--from", site / "export", "--tables-only")
         finish(copy, sent["exported"], site / "copied")
     finally:
         ledger.stop()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_backup::{Backup, Heir, Report};
 use ledgerline_checkpoints::{CheckpointStore, Contents, Hold, KnownIndexes, Manifest};
@@ -58,8 +58,11 @@ impl StoredCheckpoint {
         let mut backups = Vec::new();
         for report in Report::all(&self.store).await? {
             let open = async {
-                Backup::open(&report.location(&self.location).context("its server is unknown")?)
-                    .await
+                let location = report.location(&self.location).context("its server is unknown")?;
+                let backup = Backup::open(&location).await?;
+                let is_there = report.token.is_none_or(|token| backup.token() == Some(token));
+                ensure!(is_there, "that location holds another backup");
+                Ok(backup)
             };
             backups.push(open.await.with_context(|| {
                 format!(
@@ -130,7 +133,7 @@ impl Predecessor {
             Predecessor::Store(stored) => {
                 Heir::check_none_but(target, (stored.store.url(), &stored.store.files())).await?;
                 for backup in stored.backups().await? {
-                    backup.check_no_other_heir(target).await?;
+                    Heir::check_none_but(target, (backup.url(), backup.files())).await?;
                 }
             }
         }
@@ -145,7 +148,7 @@ impl Predecessor {
                 // From now on no backup begins, so the list is whole.
                 Heir::appoint(target, (stored.store.url(), &stored.store.files())).await?;
                 for backup in stored.backups().await? {
-                    backup.appoint_heir(target).await?;
+                    Heir::appoint(target, (backup.url(), backup.files())).await?;
                 }
                 Ok(())
             }

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
+use futures::future::LocalBoxFuture;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
@@ -103,7 +104,17 @@ impl EmbeddedLedger {
     }
 
     /// As [`Self::open`], but a new ledger starts `from` there, whatever [`Options::from`] says.
-    pub async fn open_from(
+    // The box keeps this code from being compiled again in each crate that awaits it.
+    #[inline(never)]
+    pub fn open_from(
+        application: Arc<Application>,
+        options: &Options,
+        from: StartingPoint,
+    ) -> LocalBoxFuture<'_, Result<Self>> {
+        Box::pin(Self::lock_and_open(application, options, from))
+    }
+
+    async fn lock_and_open(
         application: Arc<Application>,
         options: &Options,
         from: StartingPoint,

@@ -26,7 +26,7 @@ fn timers_survive_a_crash_and_an_export_and_those_that_fell_due_meanwhile_fire()
     drop(first);
 
     site.set_ahead("clock", DAY);
-    for folders in ["--dir old", "--dir new --from export"] {
+    for folders in ["--dir old", "--dir new --from export --tables-only"] {
         let (_running, node) = (serve(folders), site.node(&address));
         eventually("the hour's holds have expired", || {
             (!node.holds(0) && !node.holds(2)).then_some(())

@@ -1,14 +1,14 @@
 //! Moves and fresh starts leave no record behind, unless a flag says so.
 
 use rdkafka::consumer::{CommitMode, Consumer};
-use rdkafka::producer::{BaseRecord, Producer};
+use rdkafka::producer::Producer;
 use rdkafka::{Offset, TopicPartitionList};
 
-use crate::inheritance::{site_with_a_lost_ledger, write_file};
+use crate::inheritance::write_file;
 use crate::regions::Region;
-use crate::site::{FENCE, PATIENCE, Site, assert_holds, eventually, json};
+use crate::site::{FENCE, PATIENCE, Site, eventually, json};
 use crate::topics::{RESULTS, at, consume, consumer, last_epoch, produce, producer};
-use crate::traffic::{Traffic, event};
+use crate::traffic::Traffic;
 
 const END: &str = "snapshot export --config old/ledgerline.toml --final --out export";
 const FLAG: &str = "--accept-missing-results";
@@ -24,79 +24,23 @@ fn commit(brokers: &str, offsets: &TopicPartitionList) {
 }
 
 #[test]
-fn a_group_is_behind_in_a_partition_for_which_it_has_committed_nothing() {
-    let site = Site::new();
-    let (_old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
-    let (producer, value) = (producer(&brokers), event(1));
-    producer.send(BaseRecord::<(), _>::to("transfers").partition(1).payload(&value)).unwrap();
-    producer.flush(PATIENCE).unwrap();
-    produce(&producer, 0..1);
-    let mut offsets = at(RESULTS, Offset::Offset(1));
-    commit(&brokers, &offsets);
-    site.refuses(END, "`readers` has unread records");
-
-    offsets.add_partition_offset(RESULTS, 1, Offset::Offset(1)).unwrap();
-    commit(&brokers, &offsets);
-    assert!(!site.succeeds(END).contains("unread"));
-    site.serve("new", "--from export").stop();
-}
-
-#[test]
-fn a_ledger_does_not_end_while_a_group_has_unread_events_of_a_source() {
-    let site = Site::new();
-    let (_old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
-    produce(&producer(&brokers), 0..3);
-    commit(&brokers, &at("transfers", Offset::Offset(1)));
-    site.refuses(END, "`readers` has unread records");
-
-    commit(&brokers, &at("transfers", Offset::Offset(3)));
-    assert!(!site.succeeds(END).contains("unread"));
-}
-
-/// An expected failure: see the known issues.
-#[test]
-#[should_panic(expected = "the unread records stay behind")]
-fn starting_over_notices_the_unread_records_of_a_reader_that_commits_no_offsets() {
+fn starting_over_keeps_unread_records_with_their_offsets_and_the_commits_of_groups() {
     let site = Site::new();
     let (old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
-    let producer = producer(&brokers);
-    produce(&producer, 0..1);
-    consume(&brokers, RESULTS, 1);
-    produce(&producer, 1..3);
-    drop((producer, old));
-    let said = site.succeeds(END);
-    assert!(said.contains("unread records"), "the unread records stay behind: {said}");
-}
-
-#[test]
-fn a_ledger_that_ended_with_unread_records_can_be_moved_but_starts_over_only_with_a_flag() {
-    let site = Site::new();
-    let (old, brokers) = (site.serve("old", "--from tables"), native_brokers(&site, "old"));
-    drop(site.follow("old", "abandoned"));
     produce(&producer(&brokers), 0..3);
-    commit(&brokers, &at(RESULTS, Offset::Offset(2)));
+    let unread = ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 3));
+    commit(&brokers, &at(RESULTS, Offset::Offset(1)));
     drop(old);
-    assert_holds(&site.succeeds(END), "`readers` has unread records");
+    site.succeeds(END);
 
-    site.refuses_to_serve("fresh", "--from export", FLAG);
-    let _cluster = Region::new(&site, "cluster", site.next_ports());
-    site.refuses("init --config cluster.toml --from export", FLAG);
-    site.refuses("init --config cluster.toml --from-store old/ledgerline.toml", FLAG);
-    site.succeeds(&format!("init --config cluster.toml --from export {FLAG}"));
-    site.serve("fresh", &format!("--from export {FLAG}")).stop();
-
-    let _follower = site.follow("old", "backup");
-    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
-    let _moved = site.serve("moved", "--from-backup backup");
-    assert_eq!(consume(&native_brokers(&site, "moved"), RESULTS, 3)[2].0, 2);
-}
-
-#[test]
-fn a_cluster_that_copies_the_store_of_a_lost_embedded_ledger_waits_out_its_retries() {
-    let site = site_with_a_lost_ledger(1);
-    let _new = Region::new(&site, "new", site.next_ports());
-    let init = "init --config new.toml --from-store old/checkpoints --accept-missing-events";
-    assert_holds(&site.succeeds(init), "so that no retry runs again");
+    let (_new, brokers) = (site.serve("new", "--from export"), native_brokers(&site, "new"));
+    produce(&producer(&brokers), 3..4);
+    for (topic, unread) in ["transfers", RESULTS].into_iter().zip(unread) {
+        let records = consume(&brokers, topic, 4);
+        assert_eq!((&records[..3], records[3].0), (&unread[..], 3));
+    }
+    let committed = consumer(&brokers).committed_offsets(at(RESULTS, Offset::Invalid), PATIENCE);
+    assert_eq!(committed.unwrap().elements()[0].offset(), Offset::Offset(1));
 }
 
 #[test]

@@ -339,7 +339,7 @@ fn an_embedded_ledger_lists_its_lost_events_after_a_power_cut() {
     let lost = site.succeeds("backup lost-events --config old/ledgerline.toml --from backup");
     assert_holds(&lost, "has 7 events");
     assert_eq!(lost_values(&lost), traffic.answered_after(last));
-    let _new = site.serve("new", "--from-backup backup");
+    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
     assert_holds(
         &site.succeeds("backup positions --config new/ledgerline.toml"),
         "before offset 10",
@@ -351,19 +351,20 @@ fn an_embedded_ledger_lists_its_lost_events_after_a_power_cut() {
 fn the_folder_of_a_drill_does_not_pass_for_the_ledger_that_takes_over() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
-    drop(site.serve("new", "--from-backup backup"));
+    drop(site.serve("new", "--from-backup backup --accept-missing-events"));
     site.await_epoch("backup", traffic.send(&site.url("old"), 10));
-    drop((site.serve("new", "--from-backup backup"), old));
+    drop((site.serve("new", "--from-backup backup --accept-missing-events"), old));
 
     site.succeeds(&commands::<3>("Failing over")[0]);
-    let mut stale = site.start("stale", &Site::serve_words("new", "--from-backup backup"));
+    let mut stale = site
+        .start("stale", &Site::serve_words("new", "--from-backup backup --accept-missing-events"));
     eventually("it is refused", || {
         assert!(!site.status("new").contains("Every node is ready"), "the drill's copy serves");
         stale.0.try_wait().unwrap()
     });
     assert_holds(&site.read("stale.log"), "is not empty");
     for _ in 0..2 {
-        let _heir = site.serve("heir", "--from-backup backup");
+        let _heir = site.serve("heir", "--from-backup backup --accept-missing-events");
         traffic.retry_all(&site.url("heir"), traffic.last_epoch());
     }
 }

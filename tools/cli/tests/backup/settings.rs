@@ -31,7 +31,7 @@ fn records_outlast_an_outdated_file_and_a_restore_and_go_only_on_command() {
 
     let _follower = site.follow("old", "backup");
     site.await_epoch("backup", last);
-    let _new = site.serve("new", "--from-backup backup");
+    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
     let shown = site.succeeds("settings show --config new/ledgerline.toml");
     assert_holds(&shown, "retention_seconds: 31536000\n");
     assert_holds(&shown, "idempotency_window_s: 3600\n");

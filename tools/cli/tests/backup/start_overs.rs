@@ -1,62 +1,202 @@
-//! A ledger that starts from another's tables lacks nothing that the operator has not given up.
+//! A ledger that starts from another lacks nothing that the operator has not given up.
 
 use std::fs;
-use std::time::{Duration, Instant};
-
-use ledgerline_config::LONGEST_RECEIPT;
 
 use crate::inheritance::{site_with_a_lost_ledger, write_file};
 use crate::regions::Region;
-use crate::site::{SMALL, Site, assert_holds, eventually, json};
+use crate::site::{FENCE, SMALL, Site, assert_holds, eventually, files_in};
 use crate::traffic::Traffic;
 
 const EXPORT: &str = "snapshot export --config old/ledgerline.toml --out export";
+const END: &str = "snapshot export --config old/ledgerline.toml --final --out export";
+const TAKEN: &str = "has already taken over";
+const ONE_NODE: &str = "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1";
+
+/// Its embedded ledger `old` has answered the `traffic`, and has ended under load.
+fn site_that_has_ended(traffic: &Traffic) -> Site {
+    let site = Site::new();
+    write_file(&site, "old", "[tuning]\nidempotency_window_s = 3600");
+    let _old = site.serve("old", "--from tables");
+    traffic.during(&site.url("old"), || {
+        traffic.await_more(20);
+        site.succeeds(END);
+    });
+    site
+}
+
+/// Refuses these flags in each of the three commands. `init` has the file `cluster.toml`.
+#[track_caller]
+fn assert_all_refuse(site: &Site, flags: &str, reason: &str) {
+    site.refuses_to_serve("refused", flags, reason);
+    site.refuses(&format!("init --config cluster.toml {flags}"), reason);
+    site.refuses(&format!("local up --dir refused {ONE_NODE} {SMALL} {flags}"), reason);
+    assert!(!site.path("refused/local.json").exists());
+}
+
+#[test]
+fn a_retry_gets_its_first_answer_from_the_one_successor_of_a_ledger_that_ended_under_load() {
+    let traffic = Traffic::new();
+    let site = site_that_has_ended(&traffic);
+    let (new, _cluster) = (
+        Region::new(&site, "new", site.next_ports()),
+        Region::new(&site, "cluster", site.next_ports()),
+    );
+    // A shorter window forgets no key.
+    fs::write(site.path("new.toml"), site.read("new.toml").replace("= 3600", "= 1")).unwrap();
+    let init = "init --config new.toml --from export";
+    assert_holds(&site.succeeds(init), "Restored");
+    assert_holds(&site.succeeds(init), "holds this ledger already");
+    let _running = (new.log_servers(), new.nodes());
+    traffic.retry_all(&new.url, traffic.last_epoch());
+    let export = site.export("--config new.toml");
+    assert_eq!(export, traffic.serial_run(export.0));
+
+    assert_all_refuse(&site, "--from export", TAKEN);
+    assert_all_refuse(&site, "--from-store old/checkpoints --accept-missing-events", TAKEN);
+    site.refuses("backup follow --config old/ledgerline.toml --to late", "has taken over");
+    site.serve("copy", "--from export --tables-only").stop();
+}
+
+#[test]
+fn an_ended_ledger_has_one_successor_whether_that_comes_from_its_store_or_its_backup() {
+    let origins = ["--from export", "--from-backup backup"];
+    for [first, second] in [origins, [origins[1], origins[0]]] {
+        let site = Site::new();
+        let _old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+        site.succeeds(END);
+        eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+        site.rename("backup", "away");
+        site.refuses_to_serve("blind", "--from export", "cannot see whether a ledger has taken");
+        site.rename("away", "backup");
+
+        site.serve("first", first).stop();
+        site.refuses_to_serve("second", second, TAKEN);
+    }
+}
+
+#[test]
+fn a_succession_that_is_killed_at_any_point_can_be_repeated() {
+    let traffic = Traffic::new();
+    let site = site_that_has_ended(&traffic);
+    let mut kills = 0;
+    while !site.path("new/checkpoints/ledger.json").exists() {
+        let before = files_in(&site.path("new")).len();
+        let mut process = site.start("new", &Site::serve_words("new", "--from export"));
+        while files_in(&site.path("new")).len() <= before
+            && !site.path("new/checkpoints/ledger.json").exists()
+        {
+            assert_eq!(process.0.try_wait().unwrap(), None, "{}", site.read("new.log"));
+        }
+        kills += 1;
+    }
+    assert!(kills > 1);
+    let _new = site.serve("new", "--from export");
+    traffic.retry_all(&site.url("new"), traffic.last_epoch());
+}
+
+#[test]
+fn a_local_cluster_that_is_interrupted_just_after_it_has_taken_over_can_be_repeated() {
+    let traffic = Traffic::new();
+    let site = site_that_has_ended(&traffic);
+    let ports = site.next_ports();
+    let up = format!("local up --dir new --port-base {ports} {ONE_NODE} {SMALL} --from export");
+    let mut interrupted = site.start("up", &up);
+    eventually("it is the heir", || site.path("old/checkpoints/heir.json").exists().then_some(()));
+    interrupted.signal(rustix::process::Signal::INT);
+    interrupted.0.wait().unwrap();
+    site.succeeds(&up);
+    traffic.retry_all(&site.url("new"), traffic.last_epoch());
+}
+
+#[test]
+fn no_command_guesses_what_to_do_with_a_ledger_that_has_not_ended() {
+    let site = site_with_a_lost_ledger(3600);
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    site.succeeds(EXPORT);
+    assert_all_refuse(&site, "--from export", "had not ended");
+    assert_all_refuse(&site, "--from-store old/ledgerline.toml", "had not ended");
+
+    let flags = "--from export --tables-only";
+    site.serve("embedded", flags).stop();
+    site.succeeds(&format!("init --config cluster.toml {flags}"));
+    site.up("local", &format!("{ONE_NODE} {SMALL} {flags}"));
+    let (_, balances, entries) = site.export("--config old/ledgerline.toml");
+    let loaded = site.export("--config cluster.toml");
+    assert_eq!(loaded, (0, balances, entries));
+}
+
+#[test]
+fn a_backup_without_a_fence_is_restored_only_if_a_flag_asks_for_a_copy() {
+    let site = Site::new();
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    assert_all_refuse(&site, "--from-backup backup", "is not fenced");
+    site.serve("drill", "--from-backup backup --accept-missing-events").stop();
+    drop(old);
+    site.succeeds(FENCE);
+    site.serve("heir", "--from-backup backup").stop();
+}
+
+#[test]
+fn a_final_export_that_was_edited_or_has_lost_its_store_only_loads() {
+    let traffic = Traffic::new();
+    let site = site_that_has_ended(&traffic);
+    site.copy("export", "edited");
+    let wallets = site.read("edited/wallets.csv") + "99,USD,5\n";
+    fs::write(site.path("edited/wallets.csv"), wallets).unwrap();
+    site.refuses_to_serve("new", "--from edited", "wallets.csv was changed");
+
+    site.rename("old", "moved");
+    site.refuses_to_serve("new", "--from export", "--tables-only");
+    assert!(!site.path("old").exists());
+    site.serve("bare", "--from export --tables-only").stop();
+    site.refuses_to_serve("bare", "--from export", "has not taken over");
+
+    let _new = site.serve("new", "--from-store moved/checkpoints");
+    traffic.retry_all(&site.url("new"), traffic.last_epoch());
+}
+
+#[test]
+fn a_ledger_whose_order_log_is_lost_goes_on_with_the_keys_of_its_last_checkpoint() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(
+        &site,
+        "old",
+        "[tuning]\nidempotency_window_s = 3600\ncheckpoint_interval_ms = 600000",
+    );
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 5);
+    let saved = traffic.checkpoint(&site.url("old"));
+    traffic.send(&site.url("old"), 5);
+    drop(old);
+    fs::remove_dir_all(site.path("old/order-log")).unwrap();
+    site.succeeds(&format!("{EXPORT} --accept-missing-events"));
+
+    site.refuses_to_serve("new", "--from export", "--accept-missing-events");
+    let _new = site.serve("new", "--from export --accept-missing-events");
+    let (epoch, _, entries) = site.export("--config new/ledgerline.toml");
+    assert!(epoch >= saved && entries == 5);
+    let first = traffic.try_post(&site.url("new"), 0).unwrap();
+    assert!(crate::site::json(&first)["epoch"].as_u64().unwrap() <= saved, "{first}");
+}
 
 #[test]
 fn a_rehearsed_copy_does_not_pass_for_that_of_the_ledgers_end() {
     let (site, traffic) = (Site::new(), Traffic::new());
-    write_file(&site, "old", "[tuning]\nidempotency_window_s = 1");
     let old = site.serve("old", "--from tables");
     let [rehearsal, real] = ["rehearsal", "real"].map(|name| {
         Region::new(&site, name, site.next_ports());
-        let file = format!("{name}.toml");
-        fs::write(site.path(&file), site.read(&file).replace("= 3600", "= 1")).unwrap();
-        format!("init --config {file} --from-store old/ledgerline.toml")
+        format!("init --config {name}.toml --from-store old/ledgerline.toml")
     });
     site.succeeds(&format!("{rehearsal} --accept-missing-events"));
     traffic.send(&site.url("old"), 3);
     drop(old);
-    site.succeeds(&format!("{EXPORT} --final"));
+    site.succeeds(END);
 
-    site.refuses(&rehearsal, "did not start from these tables");
+    site.refuses(&rehearsal, "has not taken over");
     site.succeeds(&format!("{rehearsal} --accept-missing-events"));
     assert_holds(&site.succeeds(&real), "Created the ledger");
     assert_holds(&site.succeeds(&real), "holds this ledger already");
-}
-
-/// An expected failure: see the known issues.
-#[test]
-#[should_panic(expected = "new serves")]
-fn serve_refuses_the_export_of_a_cluster_that_has_not_ended() {
-    let (site, traffic) = (Site::new(), Traffic::new());
-    let old = Region::new(&site, "old", site.next_ports());
-    let _running = old.create();
-    traffic.send(&old.url, 1);
-    site.succeeds("snapshot export --config old.toml --out export");
-    traffic.send(&old.url, 1);
-    site.refuses_to_serve("new", "--from export", "had not ended");
-}
-
-#[test]
-fn init_takes_the_tables_of_an_embedded_ledger_that_has_not_ended_only_with_a_flag() {
-    let site = site_with_a_lost_ledger(1);
-    site.succeeds(EXPORT);
-    let _new = Region::new(&site, "new", site.next_ports());
-    site.refuses("init --config new.toml --from export", "had not ended");
-    site.refuses("init --config new.toml --from-store old/ledgerline.toml", "had not ended");
-    let said = site.succeeds("init --config new.toml --from export --accept-missing-events");
-    assert!(!said.contains("so that no retry runs again"), "{said}");
-    site.serve("copy", "--from export").stop();
 }
 
 /// Its embedded ledger `old` has a feed and a stream's settings, has ended, and is in `export`.
@@ -65,7 +205,7 @@ fn site_with_an_ended_ledger() -> Site {
     let stream = "topic = 'incoming'\ndead_letters = true\ncopy_headers = ['trace']";
     write_file(&site, "old", &format!("[streams.transfers]\n{stream}"));
     site.serve("old", "--from tables --change-feed wallets").stop();
-    site.succeeds(&format!("{EXPORT} --final"));
+    site.succeeds(END);
     site
 }
 
@@ -92,7 +232,10 @@ fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_fi
     let site = site_with_an_ended_ledger();
     let new = Region::new(&site, "new", site.next_ports());
     for origin in ["--from-store old/ledgerline.toml", "--from export"] {
+        // The first has answered nobody, so it may give way to another heir.
         _ = fs::remove_dir_all(site.path("new"));
+        _ = fs::remove_file(site.path("old/checkpoints/heir.json"));
+        _ = fs::remove_file(site.path("old/checkpoints/copies/heir.json"));
         let init = format!("init --config new.toml {origin}");
         assert_holds(&site.succeeds(&init), "[change_feed]");
         assert_holds(&site.succeeds(&init), "holds this ledger already");
@@ -106,30 +249,9 @@ fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_fi
 }
 
 #[test]
-fn starting_over_inherits_nothing_that_the_new_file_spells_out() {
-    let site = Site::new();
-    let file = |headers, tables, schemas| {
-        format!(
-            "[streams.transfers]\ncopy_headers = [{headers}]\n\
-             [change_feed]\ntables = [{tables}]\nschemas = {schemas}"
-        )
-    };
-    write_file(&site, "old", &file("'secret'", "'wallets', 'merchants'", true));
-    site.serve("old", "--from tables").stop();
-    site.succeeds(&format!("{EXPORT} --final"));
-    write_file(&site, "new", &file("", "'wallets'", false));
-    let _new = site.serve("new", "--from export");
-    assert_eq!(site.config("new").change_feed.tables, ["wallets"]);
-    assert_eq!(site.config("new").change_feed.schemas, Some(false));
-    assert!(!site.read("new/ledgerline.toml").contains("secret"));
-    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
-    assert_holds(&applied, "has this layout already");
-}
-
-#[test]
 fn a_flag_lets_a_ledger_start_over_without_the_old_topics() {
     let site = site_with_an_ended_ledger();
-    let flags = "--from export --accept-changed-topics";
+    let flags = "--from export --tables-only";
     site.serve("new", flags).stop();
     assert!(site.config("new").streams.is_empty());
     let _cluster = Region::new(&site, "cluster", site.next_ports());
@@ -147,24 +269,11 @@ fn a_copy_of_an_embedded_ledgers_store_has_the_events_since_its_last_checkpoint(
     let said = site.succeeds(
         "init --config new.toml --from-store old/ledgerline.toml --accept-missing-events",
     );
-    assert!(!said.contains("so that no retry runs again"), "{said}");
-    let copied = said.lines().find(|line| line.starts_with("Copied the tables")).unwrap();
-    assert!(copied.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= last, "{said}");
-}
-
-#[test]
-fn a_window_that_was_lowered_since_a_request_does_not_shorten_the_wait_for_its_retry() {
-    let (site, traffic) = (Site::new(), Traffic::new());
-    write_file(&site, "old", "[tuning]\nidempotency_window_s = 3600");
-    let old = site.serve("old", "--from tables");
-    traffic.send(&site.url("old"), 1);
-    let file = site.read("old/ledgerline.toml").replace("window_s = 3600", "window_s = 1");
-    fs::write(site.path("old/ledgerline.toml"), file).unwrap();
-    site.succeeds("settings apply --config old/ledgerline.toml --accept-data-loss");
-    old.stop();
-    site.succeeds(&format!("{EXPORT} --final"));
-    let origin = &json(&site.read("export/snapshot.json"))["origin"];
-    assert!(origin["key_window_left_ms"].as_u64().unwrap() > 1_000_000, "{origin}");
+    let copied = said.lines().find(|line| line.starts_with("Restored")).unwrap();
+    assert!(
+        copied.trim_end_matches('.').rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= last,
+        "{said}"
+    );
 }
 
 #[test]
@@ -184,57 +293,9 @@ fn an_export_refuses_a_folder_in_which_it_would_not_load() {
     put("monday/wallets.csv");
     fs::write(site.path("export/README.md"), "Nightly").unwrap();
     (0..2).for_each(|_| _ = site.succeeds(EXPORT));
-    site.serve("new", "--from export").stop();
+    site.serve("new", "--from export --tables-only").stop();
     for name in ["wallets.csv.sha256", "wallets.csv.done", "load_wallets.sql"] {
         fs::write(site.path("export").join(name), "0").unwrap();
     }
     site.succeeds(EXPORT);
-}
-
-#[test]
-fn a_shorter_window_in_the_new_file_does_not_shorten_the_wait_for_retries() {
-    const WINDOW_S: u64 = 8;
-    let site = site_with_a_lost_ledger(WINDOW_S);
-    site.succeeds(&format!("{EXPORT} --final"));
-    write_file(&site, "new", "[tuning]\nidempotency_window_s = 1");
-    let _cluster = Region::new(&site, "cluster", site.next_ports());
-    let file = site.read("cluster.toml").replace("= 3600", "= 1");
-    fs::write(site.path("cluster.toml"), file).unwrap();
-
-    let began = Instant::now();
-    let _new = site.serve("new", "--from export");
-    let due = Duration::from_secs(WINDOW_S) + LONGEST_RECEIPT;
-    assert!(began.elapsed() >= due, "`serve` has not waited");
-    let began = Instant::now();
-    site.succeeds("init --config cluster.toml --from export");
-    assert!(began.elapsed().as_secs() >= WINDOW_S, "`init` has not waited");
-}
-
-#[test]
-fn a_retry_that_reaches_serve_while_it_waits_does_not_run_once_the_wait_is_over() {
-    const WINDOW: Duration = Duration::from_secs(8);
-    let (site, traffic) = (site_with_a_lost_ledger(WINDOW.as_secs()), Traffic::new());
-    site.succeeds(&format!("{EXPORT} --final"));
-    let began = Instant::now();
-    let _new = site.start("new", &Site::serve_words("new", "--from export"));
-    eventually("it waits", || site.read("new.log").find("so that no retry runs again"));
-    let url = site.url("new");
-    // A node that is not ready holds each copy for a while.
-    std::thread::scope(|threads| {
-        while began.elapsed() < WINDOW {
-            threads.spawn(|| assert_eq!(traffic.try_post(&url, 0), None));
-            std::thread::sleep(Duration::from_millis(100));
-        }
-    });
-}
-
-#[test]
-fn a_flag_that_names_the_risk_skips_the_wait_for_retries() {
-    let site = site_with_a_lost_ledger(3600);
-    site.succeeds(&format!("{EXPORT} --final"));
-    let flags = "--from export --accept-repeated-requests";
-    site.serve("new", flags).stop();
-    let shape = "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1";
-    let said = site.up("cluster", &format!("{shape} {SMALL} {flags}")) + &site.read("new.log");
-    assert!(!said.contains("so that no retry runs again"), "{said}");
 }

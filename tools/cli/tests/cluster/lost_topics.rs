@@ -270,9 +270,8 @@ fn starting_over_as_the_runbook_says_keeps_and_publishes_every_acknowledged_even
         delete(&ledger, stream.results_topic());
         delete(&ledger, stream.posted_topic());
     }
-    ledger.abandon();
-    // No client retries here, so `init` need not wait out the idempotency window.
-    run(&ledger, &[&init[..], &["--accept-repeated-requests".into()]].concat());
+    ledger.abandon_keeping_its_store();
+    run(&ledger, init);
     ledger.start();
     assert_holds_once(&ledger, RESULTS, 5);
     assert_eq!(ledger.export()("entries").len(), 105);
@@ -312,7 +311,7 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
     let new = format!("[checkpoints]\nurl = 'copy'\n{}", &old[old.find("[tuning]").unwrap()..]);
     std::fs::write(dir.join("old.toml"), old).unwrap();
     std::fs::write(dir.join("ledgerline.toml"), new).unwrap();
-    ledger.succeeds(&["init", "--from-store", "old.toml"]);
+    ledger.succeeds(&["init", "--from-store", "old.toml", "--tables-only"]);
     std::fs::remove_dir_all(dir.join("export")).unwrap();
     assert_eq!(entries(&[]), Ok(100));
 }

@@ -14,6 +14,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
+- [starting-over-is-a-restore](starting-over-is-a-restore.md): a new ledger continues a checkpoint or loads bare tables, and the user names which.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
 - [weakened-promises](weakened-promises.md): the exceptions, contradictions and dropped promises of 0.2.0, and what came of each.
 - What came of each lead without a script: [backups](leads/backups.md), [clients](leads/clients.md), [values](leads/values.md), [deploys](leads/deploys.md) and [loosened checks](leads/checks.md).

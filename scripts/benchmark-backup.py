@@ -125,6 +125,7 @@ def follow(work: Path, benchmark: subprocess.Popen[bytes], log: Path) -> str:
 def restore(work: Path, layout: dict[str, float]) -> float:
     """How long it takes until a new cluster, on native topics, is ready."""
     up: Command = [LEDGERLINE, "local", "up", "--dir", work / "restored", "--brokers", "0", "--from-backup", work / "near.toml"]
+    up += ["--accept-missing-events"]
     up += [f"--{name}={layout.get(name, 1):.0f}" for name in ("shards", "replicas")]
     try:
         began = time.monotonic()

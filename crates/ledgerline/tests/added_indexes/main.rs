@@ -107,8 +107,8 @@ fn add_indexes(site: &Site) {
     );
     points.sort();
     points[1..].iter().try_for_each(fs::remove_file).unwrap();
-    let backup = format!("--from-backup {}", site.path("backup").display());
-    for origin in [format!("--from {}", site.path("export").display()), backup] {
+    let backup = format!("--accept-missing-events --from-backup {}", site.path("backup").display());
+    for origin in [format!("--tables-only --from {}", site.path("export").display()), backup] {
         let copy = Site::new(false);
         fs::write(copy.path("released"), "").unwrap();
         copy.serve(&origin);

@@ -55,12 +55,11 @@ impl<'a> Succession<'a> {
             created = Some(topics.create(predecessor.leaves_its_sources().await?).await?);
         }
         predecessor.create_ledger((new.config, new.store), new.id, created).await?;
-        if !predecessor.takes_over() {
-            tracing::warn!(
-                "this ledger is a copy, and its original may answer too. Unless that is lost for \
-                 good, let no client use both"
-            );
-        }
-        Ok(format!("Restored {}.\n{}", predecessor.describe(), Positions::load(new.store).await?))
+        let positions = Positions::load(new.store).await?;
+        let caution = match predecessor.takes_over() {
+            true => "",
+            false => "\nIt is a copy, so nothing keeps its original from answering too.",
+        };
+        Ok(format!("Restored {}.\n{positions}{caution}", predecessor.describe()))
     }
 }

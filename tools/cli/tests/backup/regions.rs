@@ -339,7 +339,7 @@ fn an_embedded_ledger_lists_its_lost_events_after_a_power_cut() {
     let lost = site.succeeds("backup lost-events --config old/ledgerline.toml --from backup");
     assert_holds(&lost, "has 7 events");
     assert_eq!(lost_values(&lost), traffic.answered_after(last));
-    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
+    let _new = site.serve("new", "--from-backup backup");
     assert_holds(
         &site.succeeds("backup positions --config new/ledgerline.toml"),
         "before offset 10",
@@ -356,15 +356,14 @@ fn the_folder_of_a_drill_does_not_pass_for_the_ledger_that_takes_over() {
     drop((site.serve("new", "--from-backup backup --accept-missing-events"), old));
 
     site.succeeds(&commands::<3>("Failing over")[0]);
-    let mut stale = site
-        .start("stale", &Site::serve_words("new", "--from-backup backup --accept-missing-events"));
+    let mut stale = site.start("stale", &Site::serve_words("new", "--from-backup backup"));
     eventually("it is refused", || {
         assert!(!site.status("new").contains("Every node is ready"), "the drill's copy serves");
         stale.0.try_wait().unwrap()
     });
     assert_holds(&site.read("stale.log"), "is not empty");
     for _ in 0..2 {
-        let _heir = site.serve("heir", "--from-backup backup --accept-missing-events");
+        let _heir = site.serve("heir", "--from-backup backup");
         traffic.retry_all(&site.url("heir"), traffic.last_epoch());
     }
 }
@@ -380,7 +379,7 @@ fn only_one_ledger_takes_over_from_a_fenced_backup() {
     let [fence, init, _] = commands("Failing over");
     let init = |name: &str| init.replace("new.toml", &format!("{name}.toml"));
     let last = *site.spans("backup").last().unwrap().end();
-    assert_holds(&site.succeeds(&init("drill")), "It is a copy");
+    assert_holds(&site.succeeds(&(init("drill") + " --accept-missing-events")), "It is a copy");
     assert_holds(&site.succeeds(&fence), &format!("after epoch {last}."));
 
     site.refuses(&init("drill"), "is not empty");

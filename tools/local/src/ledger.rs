@@ -158,8 +158,8 @@ impl TestLedger {
             ["old-store", "store", "ledgerline.toml"].map(|name| self.kafka.dir().join(name));
         fs::rename(moved, store).expect("the checkpoint store can be moved");
         let text = fs::read_to_string(&file).expect("the configuration file");
-        fs::write(file, text.replacen("url = 'store'", "url = 'next-store'", 1))
-            .expect("it can be written");
+        let url = text.lines().find(|line| line.starts_with("url = ")).expect("the store's URL");
+        fs::write(file, text.replacen(url, "url = 'next-store'", 1)).expect("it can be written");
     }
 
     /// Exports a CSV snapshot, and returns a function from a table's name to its sorted rows.

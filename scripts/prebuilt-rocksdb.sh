@@ -40,6 +40,8 @@ elif ! is_intact "$folder/librocksdb.so" && ! fetch; then
 else
   # A folder of its own, because cargo would compile RocksDB again after each switch between the two.
   export CARGO_TARGET_DIR=$target/prebuilt ROCKSDB_LIB_DIR=$folder
+  # Line tables are most of each of some 150 executables. Set this to line-tables-only for lines in backtraces.
+  export CARGO_PROFILE_RELEASE_DEBUG=${CARGO_PROFILE_RELEASE_DEBUG:-0}
   export LD_LIBRARY_PATH=$folder${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}
   exec "$@"
 fi

@@ -124,7 +124,7 @@ class Check:
 
         if not shutil.which("go"):
             self.runner.say("skipped: the settings for franz-go, as Go is not installed")
-        if not self.build(Job("build", ["cargo", "build", *WORKSPACE, "--all-targets"]), take):
+        if not self.build(Job("build", ["cargo", "build", *WORKSPACE, "--all-targets", "--timings"]), take):
             return
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
         self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))

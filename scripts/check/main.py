@@ -37,6 +37,7 @@ def checks_of_the_source() -> list[Job]:
     return [
         Job("format", ["cargo", "fmt", "--all", "--check"]),
         Job("layout", ["scripts/layout.sh"]),
+        Job("scheduler", [sys.executable, "-B", "scripts/check/test_jobs.py"]),
         Job("linters", ["scripts/lint.sh"]),
         Job("docs", ["scripts/docs.sh"]),
         Job("list-of-planted-bugs", ["scripts/planted-bugs.sh", "--check"]),

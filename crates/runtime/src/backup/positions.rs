@@ -56,7 +56,10 @@ impl Positions {
     /// Those of the ledger in this store.
     pub async fn load(store: &CheckpointStore) -> Result<Positions> {
         let ancestry = store.identity_in(0).await?.configuration.ancestry.with_context(|| {
-            format!("the ledger in {} continues no other; name the new ledger's file", store.url())
+            format!(
+                "the ledger in {} was not restored from another; name the new ledger's file",
+                store.url()
+            )
         })?;
         Ok(store.files().read(&path(ancestry.epoch)).await?)
     }

@@ -37,6 +37,7 @@ def checks_of_the_source() -> list[Job]:
     return [
         Job("format", ["cargo", "fmt", "--all", "--check"]),
         Job("layout", ["scripts/layout.sh"]),
+        Job("scheduler", [sys.executable, "-B", "scripts/check/test_jobs.py"]),
         Job("linters", ["scripts/lint.sh"]),
         Job("docs", ["scripts/docs.sh"]),
         Job("list-of-planted-bugs", ["scripts/planted-bugs.sh", "--check"]),
@@ -124,7 +125,7 @@ class Check:
 
         if not shutil.which("go"):
             self.runner.say("skipped: the settings for franz-go, as Go is not installed")
-        if not self.build(Job("build", ["cargo", "build", *WORKSPACE, "--all-targets"]), take):
+        if not self.build(Job("build", ["cargo", "build", *WORKSPACE, "--all-targets", "--timings"]), take):
             return
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
         self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))

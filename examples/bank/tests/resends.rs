@@ -180,7 +180,7 @@ fn an_id_pays_once_across_partitions_transports_crashes_a_resize_and_an_export()
     assert_eq!(statuses.len(), 2, "some transfers are applied, and some rejected");
 
     ledger.succeeds(&["snapshot", "export", "--final", "--out", "export"]);
-    ledger.abandon();
+    ledger.abandon_keeping_its_store();
     let admin: AdminClient<_> = kafka(&ledger).create().unwrap();
     let old = ["transfers.results", "transfers.posted"];
     block_on(admin.delete_topics(&old, &AdminOptions::new())).unwrap();

@@ -57,7 +57,7 @@ impl Positions {
     pub async fn load(store: &CheckpointStore) -> Result<Positions> {
         let ancestry = store.identity_in(0).await?.configuration.ancestry.with_context(|| {
             format!(
-                "the ledger in {} was not restored from a backup; name the new ledger's file",
+                "the ledger in {} was not restored from another; name the new ledger's file",
                 store.url()
             )
         })?;

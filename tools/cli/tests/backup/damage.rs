@@ -55,7 +55,7 @@ fn a_restore_goes_back_to_an_earlier_checkpoint_if_the_nearest_is_damaged() {
         .into_iter()
         .rfind(|it| it.extension().unwrap() == "keys");
     fs::remove_file(keys.unwrap()).unwrap();
-    let _restored = site.serve("new", "--from-backup backup");
+    let _restored = site.serve("new", "--from-backup backup --accept-missing-events");
     assert_holds(&site.read("new.log"), "replaying from an earlier checkpoint");
     traffic.retry_all(&site.url("new"), last);
 }
@@ -124,7 +124,7 @@ fn a_restore_makes_a_lost_segment_again_however_many_the_backup_has() {
         fs::copy(&lost, other).unwrap();
     }
     fs::remove_file(&lost).unwrap();
-    let _restored = site.serve("new", "--from-backup backup");
+    let _restored = site.serve("new", "--from-backup backup --accept-missing-events");
     assert_holds(&site.read("new.log"), "replaying from an earlier checkpoint");
     let brokers = site.config("new").nodes[0].kafka.clone().unwrap();
     assert_eq!(consume(&brokers, "transfers.posted", 10)[9].0, 9);
@@ -136,7 +136,7 @@ fn a_restore_deletes_the_later_segments_of_an_interrupted_one() {
     let last = small_backup(&site, &traffic);
     let name = format!("{:020}-{:020}-{:016x}.segment", last + 1_000_000, 1, 1);
     // This ledger only provides a configuration file.
-    drop(site.serve("new", "--from-backup backup"));
+    drop(site.serve("new", "--from-backup backup --accept-missing-events"));
     let store = site.path("again/checkpoints");
     let mut config = site.config("new");
     config.checkpoints.url = store.to_str().unwrap().into();
@@ -149,7 +149,7 @@ fn a_restore_deletes_the_later_segments_of_an_interrupted_one() {
         fs::write(stray, "of a later moment").unwrap();
     }
     fs::copy(site.path("new/ledgerline.toml"), site.path("again/ledgerline.toml")).unwrap();
-    let _restored = site.serve("again", "--from-backup backup");
+    let _restored = site.serve("again", "--from-backup backup --accept-missing-events");
     assert!(!strays.iter().any(|stray| stray.exists()));
     let brokers = site.config("again").nodes[0].kafka.clone().unwrap();
     assert_eq!(consume(&brokers, "transfers.posted", 10)[9].0, 9);
@@ -159,7 +159,7 @@ fn a_restore_deletes_the_later_segments_of_an_interrupted_one() {
 fn without_the_backup_a_takeover_restarts_but_a_drill_does_not_pass_for_one() {
     let (site, traffic) = (Site::new(), Traffic::new());
     small_backup(&site, &traffic);
-    site.serve("drill", "--from-backup backup").stop();
+    site.serve("drill", "--from-backup backup --accept-missing-events").stop();
     site.succeeds("backup fence --from backup --accept-data-loss --old-ledger-stopped");
     site.serve("heir", "--from-backup backup").stop();
     fs::remove_dir_all(site.path("backup")).unwrap();
@@ -187,7 +187,7 @@ fn whoever_finishes_a_restore_deletes_the_segments_of_an_interrupted_one() {
         || ledgerline_checkpoints::block_on(target.files().put(&stray, "later".into()));
     ledgerline_checkpoints::block_on(target.claim()).unwrap();
     leave_stray().unwrap();
-    let init = "init --config new.toml --from-backup backup";
+    let init = "init --config new.toml --from-backup backup --accept-missing-events";
     site.succeeds(init);
 
     // This is what a command leaves that dies just after it has written the identity.

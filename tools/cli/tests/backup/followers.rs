@@ -1,6 +1,5 @@
 //! Followers that are killed, paused, doubled or away, and what they keep.
 
-
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;

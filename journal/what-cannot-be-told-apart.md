@@ -70,16 +70,42 @@ break the counts in the feed's markers. (`http_reader_without_history_skips_reco
 ## A reader that joins a group
 
 The documents of 0.2.0 let a consumer with the `read` token join a group of any name. A second instance of that consumer,
-and a stranger with the same token, send the same login and the same JoinGroup. (`read_token_joins_an_unlisted_group`)
+and a stranger with the same token, send the same login and the same JoinGroup.
 
 | option, reasoned only | why not |
 | --- | --- |
 | Bind a group to its first token | The stranger may hold that very token. And in a documented renewal, members with the old and the new one share a group. |
 | Close a group to `read` once a `write` token has used it | It strikes an application that moves to the weaker token, and protects no group of readers. |
 | Bind it to a client id, user name or address | The client chooses the first two, and the last changes with each deploy. |
-| Let `read` join only listed groups | It stops every documented consumer. |
+| Let `read` join only listed groups | It stops every documented consumer until its group is listed. |
 
-Only the operator knows whose group it is, and says so by listing it for a limited token.
+Only the operator knows whose group it is. We first kept such consumers running, and later chose the last option, as it costs
+one line: `read_groups`. Requiring a limited token would have meant a new secret for each consumer. JoinGroup's answer has no
+place for a message, so the node logs the remedy.
+
+## A delayed commit from outside a group
+
+A group stands at 30. A request without a member or a generation sets it to 20, over a connection that is older than the commit
+of 30, and that connection stays open for a time *t*. In one history a tool has held that connection, and an operator moves the group
+back. In the other a consumer that calls `assign()` sent the request first, gave the connection up, and committed 30 on another.
+The network has delayed the request, and delays the connection's end by *t* more.
+
+Until *t* has passed the node has received the same bytes at the same times. The request has no sequence number or time, and the
+client chooses its id. The first history needs the commit to count, and the second needs it not to. A network can make *t* longer
+than any wait, so no wait separates them. Refusing both, or ending the connection, would fail an operator's request on a healthy
+ledger, as a tool need not ask twice. The node waits 1 s, and drops the commit if the connection has ended.
+
+A member's commit is refused in that case, since a member commits again. It meets that only on a connection which is older
+than the group's last write, and which was therefore open while another connection or coordinator was in use.
+
+## An equal event under a reused sequence number
+
+A producer's record is taken, and the answer is lost. A batch comes with the same sequence number, key, value and headers, and a
+later timestamp. In one history it is KafkaJS's retry, which is stamped anew. In the other KafkaJS has given the number to another
+`send` of an equal event. Running it repeats an event in the first, and refusing it fails every honest retry. So it is
+acknowledged. If the first `send` does retry, that comes under the next number and runs, and the two events have only swapped
+places. If it has given up, its caller was told that its outcome is unknown, and the one run stands for the acknowledged `send`.
+So nothing is lost but the second timestamp.
 
 ## A new epoch that begins with a known record
 

@@ -78,6 +78,13 @@ groups:
           summary: "Producers wait, because {{ $labels.instance }} has no room for their requests."
           runbook: docs/reference/runbooks.md#ledgerlineproducersheldback
 
+      - alert: LedgerlineGroupsFull
+        expr: max by (job) (ledgerline_alert{kind="groups_full"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "There is little or no room for new consumer groups."
+          runbook: docs/reference/runbooks.md#ledgerlinegroupsfull
+
       - alert: LedgerlineConsumerLagging
         # These are kafka_exporter's metrics. It reports -1 for a partition without a commit.
         expr: |

@@ -47,3 +47,14 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="LedgerlineConsumerLagging"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_alert{kind="groups_full",subject="consumer groups",job="ledgerline",instance="a"}
+        values: _x6 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineGroupsFull"}', value: 1 }

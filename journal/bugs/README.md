@@ -335,6 +335,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A reader could move any consumer group's offsets](readers-moved-others-offsets.md)
 - [`serve` was ready before its change feed was on](ready-before-the-feed.md)
 - [Logged events ran again under their producer's next epoch](renumbered-events-run-twice.md)
+- [Other events passed for a repeat](other-events-pass-for-a-repeat.md)
+- [Five assumptions about stock clients did not hold](stock-clients-trip-over-the-port.md)
 - [A repeated `version activate` ignored its `--start`](repeated-activation-ignores-start.md)
 - [A replaced static member undid a confirmed commit](replaced-static-member-undoes-a-commit.md)
 - [A commit that was delayed on an old connection undid a newer one](delayed-commit-undoes-a-newer-one.md)

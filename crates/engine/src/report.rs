@@ -59,6 +59,9 @@ pub struct Report {
     /// Whether the checkpoint store had lost some of those when this replica started.
     #[serde(default)]
     pub lacks_keys: bool,
+    /// How much of the room for new consumer groups is taken. Only lane 0's replicas know.
+    #[serde(default)]
+    pub groups_used_percent: usize,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
     /// What the oldest unfinished epoch waits for; empty if there is none.

@@ -30,6 +30,8 @@ pub(crate) async fn describe_configs(
     let settings = [
         ("cleanup.policy", "delete".to_owned()),
         ("max.message.bytes", asker.broker.settings.batch.bytes.to_string()),
+        // The order log makes records durable, so any one replica can serve them.
+        ("min.insync.replicas", "1".to_owned()),
         ("retention.ms", cluster.retention.as_millis().to_string()),
     ];
     let results = request.resources.into_iter().map(|resource| {

@@ -1,7 +1,9 @@
 //! What one node's connections share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use ledgerline_kafka::ProducedLimits;
 use parking_lot::Mutex;
@@ -11,6 +13,8 @@ use crate::groups::{ConnectionNumber, Groups};
 use crate::memory::Memory;
 use crate::produce::Numbering;
 use crate::{Clock, Gatekeeper, Ledger};
+
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// One node's settings.
 #[derive(Clone)]
@@ -62,6 +66,15 @@ pub struct Broker {
     pub(crate) spare_numberings: Mutex<Vec<Numbering>>,
     next_serial: AtomicU64,
     next_connection: AtomicU64,
+    /// When each may next be logged.
+    warnings_due: Mutex<BTreeMap<Misuse, Duration>>,
+}
+
+/// What a node logs, as the client's own error does not say what to do.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Misuse {
+    ClosedGroup,
+    ReusedSequence,
 }
 
 /// Which clients a broker serves. It sends the others to other nodes: it reads no more of their requests,
@@ -109,6 +122,7 @@ impl Broker {
             spare_numberings: Mutex::default(),
             next_serial,
             next_connection: AtomicU64::new(0),
+            warnings_due: Mutex::default(),
         })
     }
 
@@ -138,13 +152,24 @@ impl Broker {
         self.groups.run(self).await;
     }
 
+    /// Whether to log this now. Clients retry, so it is so only once a minute.
+    pub(crate) fn may_warn(&self, misuse: Misuse) -> bool {
+        let mut all = self.warnings_due.lock();
+        let due = all.entry(misuse).or_default();
+        let is_due = *due <= self.clock.now();
+        if is_due {
+            *due = self.clock.now() + WARN_EVERY;
+        }
+        is_due
+    }
+
     pub(crate) fn number_connection(&self) -> ConnectionNumber {
-        ConnectionNumber(self.next_connection.fetch_add(1, Relaxed))
+        ConnectionNumber(self.ledger.epoch(), self.next_connection.fetch_add(1, Relaxed))
     }
 
     /// Every connection so far has a lower number.
     pub(crate) fn next_connection(&self) -> ConnectionNumber {
-        ConnectionNumber(self.next_connection.load(Relaxed))
+        ConnectionNumber(self.ledger.epoch(), self.next_connection.load(Relaxed))
     }
 
     /// A number that no process of the ledger has drawn, unless two seeds fell close together.

@@ -201,7 +201,7 @@ impl Connection {
         }
         let call = Call::of(&frame)?;
         if call.key == ApiKey::ApiVersions && !call.is_served() {
-            return Ok(at_once(call.answer_api_versions()));
+            return Ok(at_once(call.answer_api_versions(self.software)));
         } else if !call.is_served() {
             return Err(Close::Unsupported(call.key as i16, call.version));
         }
@@ -210,7 +210,7 @@ impl Connection {
             ApiKey::ApiVersions => {
                 let ApiVersionsRequest { client_software_name, .. } = body.decode()?;
                 self.software = Software::named(&client_software_name);
-                Ok(at_once(call.answer_api_versions()))
+                Ok(at_once(call.answer_api_versions(self.software)))
             }
             ApiKey::SaslHandshake => {
                 let SaslHandshakeRequest { mechanism, .. } = body.decode()?;
@@ -269,6 +269,9 @@ impl Connection {
                 let response = groups::commit_offsets(asker, body.decode()?);
                 Pending::Other(response.map(move |response| call.answer(&response?)).boxed())
             }
+            ApiKey::DeleteGroups => soon!(groups::delete_groups),
+            ApiKey::OffsetDelete => soon!(groups::delete_offsets),
+            ApiKey::ConsumerGroupHeartbeat => at_once(call.answer(&groups::refuse_new_protocol())),
             ApiKey::OffsetFetch => perhaps_large!(groups::fetch_offsets),
             ApiKey::DescribeGroups => perhaps_large!(groups::describe),
             ApiKey::ListGroups => perhaps_large!(groups::list),

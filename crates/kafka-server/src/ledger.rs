@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
-    Extent, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, PartitionId, ProducerId, Stamp,
-    TopicBatch, Verdict,
+    Extent, GroupEpochs, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, PartitionId,
+    ProducerId, Stamp, TopicBatch, Verdict,
 };
 
 use crate::Cluster;
@@ -69,9 +69,8 @@ pub trait Ledger: Send + Sync {
     /// The first offset that the partition took in a later history than this, or else its end.
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64>;
 
-    /// A consumer group, with every write that any node had confirmed before this call, and the epoch
-    /// in which it was read.
-    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)>;
+    /// A consumer group, with every write that any node had confirmed before this call.
+    fn read_group(&self, group: &str) -> Reply<(GroupEpochs, GroupRecord)>;
 
     /// Changes a group in one transaction, unless it was written after the epoch `after`. The verdict
     /// comes with its own epoch.

@@ -1,8 +1,9 @@
 //! The tokio shell: accepts connections, bounds how many there are, and moves their bytes.
 //!
-//! A newcomer is a *stranger* until it has finished TLS and logged in, or sent its first bytes where
-//! there are no tokens. It then needs a *place*. While newcomers wait for one, idle connections give
-//! theirs up, and clients that may only read never hold more than three quarters.
+//! A newcomer is a *stranger* until it has finished TLS and logged in. It then needs a *place*. While
+//! newcomers wait for one, idle connections give theirs up, and clients that may only read never hold
+//! more than three quarters. Where there are no tokens, the same holds for those that have yet to speak:
+//! a newcomer that finds no such place free stays a stranger until its first bytes.
 //!
 //! A connection from before a pause of the process is closed, and its requests are not taken.
 
@@ -151,7 +152,10 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) ->
     let (reader, mut writer) = split(port.acceptor.secure(socket).await?);
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
     let mut connection = Connection::new(port.broker.clone(), [from, reached]);
-    reader.fill_buf().await?;
+    let spare_places = connection.is_logged_in().then(|| port.spare_places()).flatten();
+    if spare_places.is_none() {
+        reader.fill_buf().await?;
+    }
     while !connection.is_logged_in() {
         let (frame, room) = read_request(&mut reader, &connection.admission()).await?;
         connection.handle_request(frame, room);
@@ -162,8 +166,13 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) ->
         }
     }
     let is_reader = !connection.grant().is_some_and(|grant| grant.may_produce());
-    let readers_place = if is_reader { Some(port.place(&port.readers_places).await) } else { None };
-    let places = (readers_place, port.place(&port.places).await);
+    let places = match spare_places {
+        Some(places) => places,
+        None if is_reader => {
+            (Some(port.place(&port.readers_places).await), port.place(&port.places).await)
+        }
+        None => (None, port.place(&port.places).await),
+    };
     tokio::spawn(port.closing.clone().run_until_cancelled_owned(async move {
         port.broker.connections.fetch_add(1, Relaxed);
         if let Err(error) = converse(&port, &mut connection, pauses, reader, writer).await {
@@ -180,6 +189,12 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) ->
 }
 
 impl Port {
+    /// A reader's places, if nobody has to give way for them.
+    fn spare_places(&self) -> Option<(Option<OwnedSemaphorePermit>, OwnedSemaphorePermit)> {
+        let readers_place = self.readers_places.clone().try_acquire_owned().ok()?;
+        Some((Some(readers_place), self.places.clone().try_acquire_owned().ok()?))
+    }
+
     async fn place(&self, among: &Arc<Semaphore>) -> OwnedSemaphorePermit {
         let mut place = pin!(among.clone().acquire_owned());
         loop {

@@ -11,9 +11,10 @@ use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use ledgerline_kafka::Guarded;
 
 use crate::Room;
+use crate::metadata::Software;
 
 /// Fetch sessions, transactions and the group protocol of KIP-848 are left out. Clients do without
-/// the first by themselves, and use the last only if told to.
+/// the first by themselves, and use the last only if told to. Its heartbeat is only ever refused.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::Produce, 3..=11),
     (ApiKey::Fetch, 4..=13),
@@ -36,7 +37,10 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::DescribeConfigs, 1..=4),
     (ApiKey::SaslAuthenticate, 0..=2),
     (ApiKey::CreatePartitions, 0..=3),
+    (ApiKey::DeleteGroups, 0..=2),
+    (ApiKey::OffsetDelete, 0..=0),
     (ApiKey::DescribeCluster, 0..=0),
+    (ApiKey::ConsumerGroupHeartbeat, 0..=1),
 ];
 /// Enough for a fetch of 8,000 partitions.
 const MOST_FIELDS: usize = 1 << 16;
@@ -135,14 +139,18 @@ impl Call {
     }
 
     /// A client that is too new gets the list in version 0, and asks again.
-    pub fn answer_api_versions(self) -> Result<Response, Close> {
+    pub fn answer_api_versions(self, software: Software) -> Result<Response, Close> {
         let offer = |(key, versions): &(ApiKey, RangeInclusive<i16>)| {
             // librdkafka compresses only for a broker that offers version 0, so Kafka offers it too.
             let least = if *key == ApiKey::Produce { 0 } else { *versions.start() };
             let offer = ApiVersion::default().with_api_key(*key as i16);
             offer.with_min_version(least).with_max_version(*versions.end())
         };
-        let list = ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(offer).collect());
+        // librdkafka waits in silence for a heartbeat that is not offered. Others say so, or fall back.
+        let offered = SERVED.iter().filter(|(key, _)| {
+            *key != ApiKey::ConsumerGroupHeartbeat || software == Software::Librdkafka
+        });
+        let list = ApiVersionsResponse::default().with_api_keys(offered.map(offer).collect());
         match self.is_served() {
             true => self.answer(&list),
             false => Call { version: 0, ..self }

@@ -22,7 +22,7 @@ impl Lane {
     fn commit(&mut self, group: &str, offset: i64, note_bytes: usize) -> GroupRequest {
         let committed = Committed { offset, leader_epoch: -1, metadata: "x".repeat(note_bytes) };
         let offsets = [(PartitionId { topic: 1, index: 2 }, committed)].into();
-        let write = GroupWrite { generation: 0, offsets, next: None };
+        let write = GroupWrite { offsets, ..GroupWrite::default() };
         self.writes += 1;
         GroupRequest::Write { group: group.into(), id: self.writes, after: self.epoch, write }
     }
@@ -40,9 +40,23 @@ impl Lane {
         self.order(&commit)
     }
 
+    fn edited(&mut self, group: &str, edit: impl FnOnce(&mut GroupWrite)) -> GroupRequest {
+        let mut request = self.commit(group, 1, 0);
+        let GroupRequest::Write { write, .. } = &mut request else { unreachable!() };
+        edit(write);
+        request
+    }
+
+    fn epochs(&mut self, group: &str) -> GroupEpochs {
+        match self.groups.handle(&GroupRequest::Read(group.into()), (self.epoch, self.time)) {
+            GroupAnswer::Read(_, epochs) => epochs,
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn offset(&mut self, group: &str) -> Option<i64> {
         match self.groups.handle(&GroupRequest::Read(group.into()), (self.epoch, self.time)) {
-            GroupAnswer::Read(record) => record.offsets.values().next().map(|it| it.offset),
+            GroupAnswer::Read(record, _) => record.offsets.values().next().map(|it| it.offset),
             other => panic!("{other:?}"),
         }
     }
@@ -65,6 +79,44 @@ fn a_commit_of_an_earlier_generation_is_fenced() {
     write.next = Some(Membership { generation: 1, ..Membership::default() });
     assert_eq!([lane.order(&advance), lane.order(&advance)], [Written; 2]);
     assert_eq!((lane.write("audit", 2, 0), lane.offset("audit")), (Fenced, Some(1)));
+}
+
+#[test]
+fn a_step_back_is_stored_until_the_next_generation() {
+    let mut lane = Lane::default();
+    let step_back = lane.edited("audit", |write| write.steps_back = true);
+    assert_eq!([lane.order(&step_back), lane.write("audit", 2, 0)], [Written; 2]);
+    lane.groups = serde_json::from_value(serde_json::to_value(&lane.groups).unwrap()).unwrap();
+    let GroupEpochs { written, stepped_back, .. } = lane.epochs("audit");
+    assert_eq!((written, stepped_back), (Some(Epoch(2)), Some(Epoch(1))));
+    let next = Membership { generation: 1, ..Membership::default() };
+    let advance = lane.edited("audit", |write| write.next = Some(next));
+    assert_eq!((lane.order(&advance), lane.epochs("audit").stepped_back), (Written, None));
+}
+
+#[test]
+fn a_deletion_frees_its_room_and_late_copies_neither_undo_nor_repeat_it() {
+    let mut lane = Lane::default();
+    let commit = lane.commit("job", 1, 900_000);
+    assert_eq!((lane.order(&commit), lane.groups.used_percent()), (Written, 14));
+    let deletion = lane.edited("job", |write| write.removal = Some(Removal::Group));
+    assert_eq!([lane.order(&deletion), lane.order(&deletion)], [Written; 2]);
+    assert_eq!((lane.order(&commit), lane.epochs("job").written), (Fenced, None));
+    let listed = lane.groups.handle(&GroupRequest::List, (lane.epoch, lane.time));
+    assert_eq!((listed, lane.groups.used_percent()), (GroupAnswer::List(Vec::new()), 0));
+    assert_eq!([lane.write("job", 2, 0), lane.order(&deletion)], [Written, Fenced]);
+    assert_eq!(lane.offset("job"), Some(2));
+}
+
+#[test]
+fn the_requests_that_earlier_releases_logged_replay() {
+    let write = [1, 1, b'g', 9, 0, 0, 1, 1, 2, 14, 1, 0, 0];
+    let mut lane = Lane::default();
+    assert_eq!(lane.order(&postcard::from_bytes(&write).unwrap()), Written);
+    assert_eq!(postcard::from_bytes(&[2]), Ok(GroupRequest::List));
+    let stored = r#"{"g":{"record":{"membership":{"generation":0,"protocol_type":"","members":{}},
+        "offsets":[[1,2,7,-1,""]]},"write":9,"epoch":1,"time":0}}"#;
+    assert_eq!(serde_json::to_string(&lane.groups).unwrap(), stored.replace(['\n', ' '], ""));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The streams and consumer groups that a token reaches.
 //!
-//! Whoever joins a group or commits for it can make its consumers skip records. So the groups of limited
-//! tokens are closed to the `read` tokens, which cannot reset any group's offsets either.
+//! Whoever joins a group or commits for it can make its consumers skip records. So the `read` tokens
+//! join only the groups that are listed for them, and cannot reset any group's offsets.
 
 use std::collections::BTreeSet;
 
@@ -19,10 +19,10 @@ pub struct Grant {
     pub streams: Option<BTreeSet<String>>,
     /// The groups that the configuration lists for it.
     groups: BTreeSet<String>,
-    /// Those that it lists for any token.
+    /// Those that it lists for any limited token.
     listed_groups: BTreeSet<String>,
-    /// The streams of all limited tokens.
-    listed_streams: BTreeSet<String>,
+    /// Those that it lists for the `read` tokens.
+    read_groups: BTreeSet<String>,
 }
 
 /// What a client wants of a consumer group.
@@ -32,7 +32,7 @@ pub enum GroupUse {
     Look,
     /// To be its member, and commit as one.
     Join,
-    /// To commit without being a member.
+    /// To commit without being a member, or to delete it or its offsets.
     SetOffsets,
 }
 
@@ -44,13 +44,13 @@ impl Tokens {
             streams: limits.map(|limits| limits.streams.iter().cloned().collect()),
             groups: limits.iter().flat_map(|limits| limits.groups.clone()).collect(),
             listed_groups: self.limited.iter().flat_map(|any| any.groups.clone()).collect(),
-            listed_streams: self.limited.iter().flat_map(|any| any.streams.clone()).collect(),
+            read_groups: self.read_groups.iter().cloned().collect(),
         }
     }
 }
 
 impl Grant {
-    /// A role on a ledger that has no limited tokens.
+    /// A role on a ledger that lists no groups and has no limited tokens.
     pub fn of(role: Role) -> Grant {
         Tokens::default().grant(role, None)
     }
@@ -62,15 +62,13 @@ impl Grant {
 
     /// Whether it allows this use of a consumer group.
     pub fn allows(&self, wanted: GroupUse, group: &str) -> bool {
-        let is_under =
-            |streams: &BTreeSet<_>| stream_of(group).is_some_and(|own| streams.contains(own));
         match &self.streams {
             _ if self.role == Role::Admin || self.groups.contains(group) => true,
             None if wanted == GroupUse::Look => true,
             _ if self.listed_groups.contains(group) => false,
-            Some(streams) => is_under(streams),
+            Some(streams) => stream_of(group).is_some_and(|own| streams.contains(own)),
             None if self.role == Role::Write => true,
-            None => wanted == GroupUse::Join && !is_under(&self.listed_streams),
+            None => wanted == GroupUse::Join && self.read_groups.contains(group),
         }
     }
 }

@@ -47,6 +47,9 @@ pub struct Tokens {
     pub metrics: Option<SecretSource>,
     /// May also read rows and the status.
     pub read: Option<SecretSource>,
+    /// The consumer groups that the `read` tokens may join. They can join no other.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub read_groups: Vec<String>,
     /// May also send events.
     pub write: Option<SecretSource>,
     /// May do everything, such as taking a checkpoint.
@@ -145,7 +148,7 @@ impl SecurityConfig {
             allow_insecure_network: false,
             mesh: Some(files.node()),
             http: Some(files.node()),
-            tokens: Some(Tokens { metrics, read, write, admin, limited: Vec::new() }),
+            tokens: Some(Tokens { metrics, read, write, admin, ..Tokens::default() }),
         }
     }
 
@@ -209,7 +212,7 @@ impl SecurityConfig {
 
     pub(crate) fn start_at(&mut self, folder: &Path) {
         self.mesh.iter_mut().chain(&mut self.http).for_each(|files| files.start_at(folder));
-        if let Some(Tokens { metrics, read, write, admin, limited }) = &mut self.tokens {
+        if let Some(Tokens { metrics, read, write, admin, limited, .. }) = &mut self.tokens {
             [metrics, read, write, admin]
                 .into_iter()
                 .chain(limited.iter_mut().flat_map(|it| [&mut it.read, &mut it.write]))

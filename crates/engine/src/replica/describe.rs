@@ -41,6 +41,7 @@ impl Replica {
                 .sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
             lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
+            groups_used_percent: self.lanes.iter().map(|lane| lane.groups_used_percent()).sum(),
             unpublished_posted: self
                 .lanes
                 .iter()

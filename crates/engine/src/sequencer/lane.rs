@@ -73,6 +73,10 @@ impl Lane {
         self.sequencer.intakes.posts.lacks_keys(&self.head)
     }
 
+    pub fn groups_used_percent(&self) -> usize {
+        self.head.state.consumer_groups.used_percent()
+    }
+
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
         self.sequencer.intakes.posts.handle_post(post, &self.head, leads, context);

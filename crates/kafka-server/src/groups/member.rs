@@ -1,6 +1,6 @@
 //! A group's members, and what they ask of it. Nothing here shares a request's buffer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +42,14 @@ pub(super) enum Request {
     Leave(Caller, Answer<()>),
     Commit(Commit),
     Describe(Answer<Description>),
+    Delete(Answer<()>),
+    DeleteOffsets {
+        /// Each with its topic's name.
+        partitions: BTreeMap<PartitionId, TopicName>,
+        /// Gets the topics whose offsets stay, as members read them.
+        spared: Answer<BTreeSet<TopicName>>,
+        answer: Answer<()>,
+    },
 }
 
 /// Who a request claims to come from.
@@ -124,9 +132,10 @@ impl Request {
         match self {
             Request::Join(_, answer) => answer.is_canceled(),
             Request::Sync(.., answer) => answer.is_canceled(),
-            Request::Heartbeat(_, answer) | Request::Commit(Commit { answer, .. }) => {
-                answer.is_canceled()
-            }
+            Request::Heartbeat(_, answer)
+            | Request::Commit(Commit { answer, .. })
+            | Request::Delete(answer)
+            | Request::DeleteOffsets { answer, .. } => answer.is_canceled(),
             Request::Describe(answer) => answer.is_canceled(),
             // A consumer that closes does not wait to hear that it has left.
             Request::Leave(..) => false,
@@ -139,7 +148,13 @@ impl Request {
                 Request::Join(joiner, _) => joiner.member.memory_bytes(),
                 Request::Sync(_, assignments, _) => named_bytes(assignments),
                 Request::Commit(commit) => commit.memory_bytes(),
-                Request::Heartbeat(..) | Request::Leave(..) | Request::Describe(_) => 0,
+                Request::DeleteOffsets { partitions, .. } => {
+                    partitions.values().map(|name| size_of::<TopicName>() + name.len()).sum()
+                }
+                Request::Heartbeat(..)
+                | Request::Leave(..)
+                | Request::Describe(_)
+                | Request::Delete(_) => 0,
             }
     }
 }

@@ -16,9 +16,9 @@ use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{
-    DescribeGroupsRequest, DescribeGroupsResponse, GroupId, HeartbeatRequest, HeartbeatResponse,
-    JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, ListGroupsRequest,
-    ListGroupsResponse, SyncGroupRequest, SyncGroupResponse,
+    ConsumerGroupHeartbeatResponse, DescribeGroupsRequest, DescribeGroupsResponse, GroupId,
+    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
+    LeaveGroupResponse, ListGroupsRequest, ListGroupsResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_protocol::topics::{GroupSummary, MemberRecord};
@@ -64,7 +64,10 @@ pub(crate) fn join(
             return Err(ResponseError::InconsistentGroupProtocol);
         }
         // Version 0 has no rebalance timeout.
-        let rebalance_timeout = millis(request.rebalance_timeout_ms).max(session_timeout);
+        let rebalance_timeout = match millis(request.rebalance_timeout_ms) {
+            Duration::ZERO => session_timeout,
+            given => given,
+        };
         let protocols = request
             .protocols
             .iter()
@@ -137,6 +140,14 @@ pub(crate) fn heartbeat(
     let caller = caller(&request.member_id, &request.group_instance_id, request.generation_id);
     let heard = ask(&asker, &request.group_id, |answer| Ok(Request::Heartbeat(caller?, answer)));
     heard.map(|heard| HeartbeatResponse::default().with_error_code(code(&heard)))
+}
+
+/// The answer of a Kafka broker that has the group protocol of KIP-848 turned off.
+pub(crate) fn refuse_new_protocol() -> ConsumerGroupHeartbeatResponse {
+    let why = "a ledger has only classic consumer groups; set `group.protocol=classic`";
+    ConsumerGroupHeartbeatResponse::default()
+        .with_error_code(ResponseError::UnsupportedVersion.code())
+        .with_error_message(Some(text(why)))
 }
 
 pub(crate) fn leave(

@@ -9,6 +9,7 @@
 //! members. So that one writes the group often while any node is missed, which fences the other.
 
 mod commit_order;
+mod deletion;
 mod group;
 mod member;
 mod membership;
@@ -24,16 +25,20 @@ use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
 use ledgerline_config::security::GroupUse;
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{GroupRecord, GroupVerdict};
+use ledgerline_protocol::topics::{GroupEpochs, GroupRecord, GroupVerdict};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use self::commit_order::ConnectionNumber;
+pub(crate) use self::deletion::{delete_groups, delete_offsets};
 use self::group::{Group, LedgerCall};
 use self::member::{Answer, Request};
-pub(crate) use self::membership::{describe, heartbeat, join, leave, list, sync};
+pub(crate) use self::membership::{
+    describe, heartbeat, join, leave, list, refuse_new_protocol, sync,
+};
 pub(crate) use self::positions::{commit_offsets, fetch_offsets};
 use crate::Broker;
+use crate::broker::Misuse;
 use crate::connection::Asker;
 
 /// How often sessions and deadlines are looked at, while there is a group.
@@ -58,7 +63,7 @@ struct State {
 }
 
 enum Replied {
-    Loaded(Epoch, GroupRecord),
+    Loaded(GroupEpochs, GroupRecord),
     Written(Epoch),
     /// The ledger has no room for the write.
     Full,
@@ -178,8 +183,12 @@ impl State {
         };
         let now = broker.clock.now();
         match replied {
-            Replied::Loaded(epoch, record) => {
-                group.handle_loaded(epoch, record, broker.next_connection(), now)
+            Replied::Loaded(epochs, record) => {
+                group.handle_loaded(epochs, record, broker.next_connection(), now)
+            }
+            Replied::Written(epoch) if group.is_being_deleted() => {
+                group.handle_written(epoch, now);
+                self.groups.remove(&name);
             }
             Replied::Written(epoch) => group.handle_written(epoch, now),
             Replied::Full => self.groups.remove(&name).into_iter().for_each(|it| it.1.turn_away()),
@@ -202,6 +211,18 @@ impl State {
     }
 }
 
+/// The responses have no place for a message, so the node's log says what to do.
+fn explain_refusal(broker: &Broker, group: &str) {
+    if broker.may_warn(Misuse::ClosedGroup) {
+        tracing::warn!(
+            ?group,
+            "a Kafka client's token may not use this consumer group. To let `read` tokens join it, \
+             add it to `read_groups` in [security.tokens], and restart the nodes. Resetting or \
+             deleting offsets takes a `write` token, or a limited one that lists the group"
+        );
+    }
+}
+
 /// Hands a request to its group at once, and gives the answer later.
 fn ask<T: Send + 'static>(
     asker: &Asker,
@@ -217,9 +238,11 @@ fn ask<T: Send + 'static>(
         let wanted = match &request {
             Request::Describe(_) => GroupUse::Look,
             Request::Commit(commit) if commit.caller.id.is_empty() => GroupUse::SetOffsets,
+            Request::Delete(_) | Request::DeleteOffsets { .. } => GroupUse::SetOffsets,
             _ => GroupUse::Join,
         };
-        asker.grant.check_use(wanted, group)?;
+        let explain = |_: &ResponseError| explain_refusal(broker, group);
+        asker.grant.check_use(wanted, group).inspect_err(explain)?;
         broker.groups.hand_over(broker, group, request)
     });
     match handed_over {

@@ -99,6 +99,22 @@ fn silent_strangers_hold_few_sockets_and_keep_no_client_out() {
 }
 
 #[test]
+fn without_tokens_quiet_clients_get_places_but_a_silent_crowd_keeps_nobody_out() {
+    let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = MEMORY_BYTES);
+    // A place has Kafka's ten minutes of patience, and a stranger's seat only ten seconds.
+    let place = |count| {
+        let socket = connect(&stage);
+        wait_until("it has a place", || stage.brokers[0].usage().connections == count);
+        socket
+    };
+    let quiet = Vec::from_iter((1..=96).map(place));
+    let crowd = Vec::from_iter((0..100).map(|_| connect(&stage)));
+    wait_until("a client gets in", || exchange(&connect(&stage), API_VERSIONS).is_ok());
+    assert!(open_among(&crowd) <= 3 * 8);
+    assert!(quiet.iter().all(|socket| exchange(socket, API_VERSIONS).is_ok()));
+}
+
+#[test]
 fn idle_clients_give_way_and_readers_leave_places_for_writers() {
     let stage = small_stage();
     let readers = Vec::from_iter((0..120).map(|_| log_in(&stage, "reader")));

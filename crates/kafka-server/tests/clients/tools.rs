@@ -89,6 +89,24 @@ fn kafkas_verifiable_clients_agree_and_its_tools_describe_topics_and_groups() {
 }
 
 #[test]
+fn kafkas_tools_check_the_replicas_in_sync_and_delete_offsets_and_groups() {
+    let stage = Stage::start();
+    let check = tool(&stage, "TopicCommand", "--describe --under-min-isr-partitions");
+    let groups = |arguments: &str| {
+        let arguments = format!("--group job --timeout 120000 {arguments}");
+        tool(&stage, "consumer.group.ConsumerGroupCommand", &arguments).finish()
+    };
+    let offsets = || stage.ledger.state.lock().groups.get("job").map(|job| job.offsets.len());
+    groups("--reset-offsets --to-earliest --topic payments --execute");
+    let said = groups("--delete-offsets --topic payments:1,2");
+    assert_eq!(offsets(), Some(PARTITIONS as usize - 2), "{said:#?}");
+    let said = groups("--delete");
+    assert!(shows(&said, "was successful") && offsets().is_none(), "{said:#?}");
+    let said = check.finish();
+    assert!(!shows(&said, "Exception") && !shows(&said, "Partition:"), "{said:#?}");
+}
+
+#[test]
 fn kcat_lists_sends_and_reads_from_the_beginning_the_end_or_a_time() {
     let stage = Stage::start();
     let listing = kcat(&stage, "-L").finish();

@@ -81,8 +81,9 @@ pub struct State {
     /// A node that lags, and where its partitions end.
     lagging: Option<(u16, BTreeMap<PartitionId, u64>)>,
     uncommitted: Vec<Step>,
-    /// When each group was last written.
+    /// When each group was last written or deleted.
     written_at: BTreeMap<String, Epoch>,
+    stepped_back_at: BTreeMap<String, Epoch>,
     sequences: BTreeMap<PartitionId, Sequences>,
     logs: BTreeMap<PartitionId, TopicLog>,
     producers: u64,
@@ -212,10 +213,7 @@ impl State {
         let verdict = table.admit_batch((&batch.stamp, &batch.bytes), self.now, &self.limits);
         if let Verdict::Taken(first) = verdict {
             // As if the node had sent it twice.
-            assert_eq!(
-                table.admit(&batch.stamp, self.now, &self.limits),
-                Verdict::Repeat(Some(first))
-            );
+            assert_eq!(table.admit(&batch.stamp, self.now, &self.limits), Verdict::Repeat(Some(first)));
             self.run(batch, first);
         }
         if mishap.is_some() { Err(Unavailable) } else { Ok(verdict) }
@@ -361,13 +359,19 @@ impl Ledger for NodeView {
         })
     }
 
-    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
+    fn read_group(&self, group: &str) -> Reply<(GroupEpochs, GroupRecord)> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             if state.are_groups_unreadable {
                 return Err(Unavailable);
             }
-            Ok((state.now.epoch, state.groups.get(&group).cloned().unwrap_or_default()))
+            let record = state.groups.get(&group).cloned();
+            let epochs = GroupEpochs {
+                read: state.now.epoch,
+                written: record.as_ref().and(state.written_at.get(&group).copied()),
+                stepped_back: state.stepped_back_at.get(&group).copied(),
+            };
+            Ok((epochs, record.unwrap_or_default()))
         })
     }
 
@@ -380,9 +384,13 @@ impl Ledger for NodeView {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             let record = state.groups.entry(group.clone()).or_default();
-            let written_at = state.written_at.entry(group).or_default();
+            let written_at = state.written_at.entry(group.clone()).or_default();
             if *written_at > after || record.membership.generation != write.generation {
                 return Ok((state.now.epoch, GroupVerdict::Fenced));
+            }
+            let deletes = write.removal == Some(Removal::Group);
+            if write.steps_back {
+                state.stepped_back_at.insert(group.clone(), state.now.epoch);
             }
             let mut next = record.clone();
             next.apply(write);
@@ -392,6 +400,9 @@ impl Ledger for NodeView {
             }
             *record = next;
             *written_at = state.now.epoch;
+            if deletes {
+                state.groups.remove(&group);
+            }
             Ok((state.now.epoch, GroupVerdict::Written))
         })
     }

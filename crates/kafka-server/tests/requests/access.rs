@@ -14,7 +14,7 @@ pub fn secured() -> Rig {
         LimitedTokens { streams: vec![stream.into()], groups, read: None, write: None }
     };
     let limited = vec![limits("refunds", None), limits(SOURCE, Some("billing"))];
-    let all = Tokens { limited, ..Tokens::default() };
+    let all = Tokens { limited, read_groups: vec!["audit".into()], ..Tokens::default() };
     let tokens = [
         ("scraper", Role::Metrics, None),
         ("reader", Role::Read, None),
@@ -131,10 +131,11 @@ fn a_limited_token_reaches_only_its_streams_topics_and_groups() {
 }
 
 #[test]
-fn a_reader_moves_no_offsets_from_outside_a_group_and_enters_no_other_tokens_group() {
+fn a_reader_moves_no_offsets_from_outside_a_group_and_joins_only_listed_groups() {
     let rig = secured();
     for (token, group, allowed) in [
         ("reader", "audit", [true, true, false]),
+        ("reader", "unlisted", [true, false, false]),
         ("reader", "refunds.audit", [true, false, false]),
         ("reader", "billing", [true, false, false]),
         ("writer", "audit", [true; 3]),
@@ -154,5 +155,8 @@ fn a_reader_moves_no_offsets_from_outside_a_group_and_enters_no_other_tokens_gro
         ];
         let found = codes.map(|code| outcome(code) != Err(GroupAuthorizationFailed));
         assert_eq!(found, allowed, "{token} in {group}");
+        let deletion = DeleteGroupsRequest::default().with_groups_names(vec![text(group)]);
+        let deleted = outcome(client.ask(2, &deletion).results[0].error_code);
+        assert_eq!(deleted != Err(GroupAuthorizationFailed), allowed[2], "{token} in {group}");
     }
 }

@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::access::{handshake, password, secured};
 use crate::fetch::{epoch_end, fetch, list};
+use crate::groups::deletion::{deletion, offset_deletion};
 use crate::groups::{GROUP, commit, coordinator, find, join, offsets_of, sync};
 use crate::metadata::metadata;
 use crate::produce::forged;
@@ -65,6 +66,8 @@ fn samples(rig: &Rig, member: &JoinGroupResponse) -> Vec<Bytes> {
                 one(version, DescribeGroupsRequest::default().with_groups(vec![text(GROUP)]))
             }
             ApiKey::ListGroups => one(version, ListGroupsRequest::default()),
+            ApiKey::DeleteGroups => one(version, deletion()),
+            ApiKey::OffsetDelete => one(version, offset_deletion(RESULTS)),
             ApiKey::SaslHandshake => one(version, handshake("PLAIN")),
             ApiKey::SaslAuthenticate => one(version, password("writer")),
             ApiKey::ApiVersions => one(version, ApiVersionsRequest::default()),

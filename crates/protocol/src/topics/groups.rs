@@ -8,18 +8,23 @@ use std::time::Duration;
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::PartitionId;
-use crate::codec::{Malformed, Reader};
-use crate::{Epoch, Ticket};
+use super::{
+    GroupAnswer, GroupEpochs, GroupRequest, GroupVerdict, GroupWrite, PartitionId, Removal,
+};
+use crate::Epoch;
 
 /// A group that nobody has written for this long is forgotten.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// About what all groups may take in a checkpoint's manifest. New ones leave a quarter to the others.
 const MOST_BYTES: usize = 8 << 20;
-const MOST_GROUP_BYTES: usize = 1 << 20;
+const ROOM_FOR_NEW_BYTES: usize = MOST_BYTES / 4 * 3;
+pub(super) const MOST_GROUP_BYTES: usize = 1 << 20;
 /// What a group or a member takes there beside its names, and what an offset takes beside its note.
-const ENTRY_BYTES: usize = 160;
+pub(super) const ENTRY_BYTES: usize = 160;
 const OFFSET_BYTES: usize = 32;
+/// No client can use this name. Its entry has the epoch of the latest deletion, and stands in for every
+/// absent group, so that a late copy of a write cannot bring a deleted one back.
+const DELETED: &str = "";
 
 /// What the ledger keeps of a consumer group. One that was never written has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,29 +69,6 @@ pub struct Committed {
     pub metadata: String,
 }
 
-/// One transaction on a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupWrite {
-    /// The generation that the group must have. This fences a coordinator that has been replaced.
-    pub generation: i32,
-    /// Offsets to set. The others stay.
-    #[serde(with = "offsets")]
-    pub offsets: BTreeMap<PartitionId, Committed>,
-    /// The next generation, if one begins.
-    pub next: Option<Membership>,
-}
-
-/// What became of a [`GroupWrite`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GroupVerdict {
-    /// It is durable.
-    Written,
-    /// Another node has written the group, or its generation is another.
-    Fenced,
-    /// The group would be too large, or there is no room for another.
-    Full,
-}
-
 /// A group, as a list of all groups shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSummary {
@@ -96,48 +78,6 @@ pub struct GroupSummary {
     pub protocol_type: String,
     /// Whether its newest generation has a member.
     pub has_members: bool,
-}
-
-/// Something that lane 0 is to order. It is safe to repeat, with any ticket.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupCall {
-    /// Where the [`GroupAnswer`] goes.
-    pub ticket: Ticket,
-    /// What is asked.
-    pub request: GroupRequest,
-}
-
-/// What can be asked about groups. The order log holds it as postcard derives it, so its types can
-/// gain only variants, at their ends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GroupRequest {
-    /// One group's record.
-    Read(String),
-    /// A change to one group.
-    Write {
-        /// The group's name.
-        group: String,
-        /// Random. A copy of the group's newest write is confirmed again.
-        id: u64,
-        /// The epoch in which the writer last read or wrote the group. A group that was written
-        /// later refuses this, so a late copy cannot undo a newer commit.
-        after: Epoch,
-        /// The change.
-        write: GroupWrite,
-    },
-    /// Every group.
-    List,
-}
-
-/// The answer to a [`GroupRequest`] of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GroupAnswer {
-    /// The record.
-    Read(Arc<GroupRecord>),
-    /// The verdict.
-    Write(GroupVerdict),
-    /// The groups, by name.
-    List(Vec<GroupSummary>),
 }
 
 /// Every group. A clone shares its memory.
@@ -153,6 +93,8 @@ struct Stored {
     write: u64,
     epoch: Epoch,
     time: LedgerTime,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stepped_back: Option<Epoch>,
     /// The record's size. Each write that grows a group adds up all of these, on the engine's thread.
     #[serde(skip)]
     record_bytes: usize,
@@ -179,6 +121,11 @@ impl ConsumerGroups {
         occupied.map(|(name, _)| name.clone()).collect()
     }
 
+    /// How much of the room for new groups is taken, in percent.
+    pub fn used_percent(&self) -> usize {
+        100 * self.bytes() / ROOM_FOR_NEW_BYTES
+    }
+
     /// Whether there is none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -187,18 +134,26 @@ impl ConsumerGroups {
     /// Carries out a request that lane 0 has ordered in this epoch, at this time.
     pub fn handle(&mut self, request: &GroupRequest, at: (Epoch, LedgerTime)) -> GroupAnswer {
         match request {
-            GroupRequest::Read(group) => GroupAnswer::Read(self.stored(group).record),
+            GroupRequest::Read(group) => {
+                let Stored { record, epoch, stepped_back, .. } = self.stored(group);
+                let written = self.0.contains_key(&**group).then_some(epoch);
+                GroupAnswer::Read(record, GroupEpochs { read: at.0, written, stepped_back })
+            }
+            GroupRequest::EarlyWrite(group, id, after, write) => {
+                GroupAnswer::Write(self.write(group, (*id, *after), &write.clone().into(), at))
+            }
             GroupRequest::Write { group, id, after, write } => {
                 GroupAnswer::Write(self.write(group, (*id, *after), write, at))
             }
             GroupRequest::List => {
-                GroupAnswer::List(self.0.iter().map(|(name, it)| it.record.summary(name)).collect())
+                let groups = self.0.iter().filter(|(name, _)| &***name != DELETED);
+                GroupAnswer::List(groups.map(|(name, kept)| kept.record.summary(name)).collect())
             }
         }
     }
 
     fn stored(&self, group: &str) -> Stored {
-        self.0.get(group).cloned().unwrap_or_default()
+        self.0.get(group).or(self.0.get(DELETED)).cloned().unwrap_or_default()
     }
 
     fn write(
@@ -214,22 +169,32 @@ impl ConsumerGroups {
         }
         let (before, is_new) = (self.stored(group), !self.0.contains_key(group));
         let is_late = before.epoch > after && !planted!("a-late-commit-undoes-a-newer-one");
-        if !is_new && before.write == id {
+        let deletes = write.removal == Some(Removal::Group);
+        if (is_new && deletes) || (!is_new && before.write == id) {
             return GroupVerdict::Written;
         } else if is_late || before.record.membership.generation != write.generation {
             return GroupVerdict::Fenced;
+        } else if deletes {
+            let groups = Arc::make_mut(&mut self.0);
+            groups.remove(group);
+            groups.insert(DELETED.into(), Stored { epoch, time, ..Stored::default() });
+            return GroupVerdict::Written;
         }
         let mut record = GroupRecord::clone(&before.record);
         record.apply(write.clone());
         let record_bytes = record.bytes();
         let growth_bytes = record_bytes.saturating_sub(before.record_bytes);
-        let room_bytes = MOST_BYTES / 4 * if is_new { 3 } else { 4 };
+        let room_bytes = if is_new { ROOM_FOR_NEW_BYTES } else { MOST_BYTES };
         if (is_new || growth_bytes > 0)
             && (record_bytes > MOST_GROUP_BYTES || self.bytes() + growth_bytes > room_bytes)
         {
             return GroupVerdict::Full;
         }
-        let stored = Stored { record: Arc::new(record), write: id, epoch, time, record_bytes };
+        // A new generation's number fences every commit that was sent before.
+        let stepped_back = (write.steps_back.then_some(epoch).or(before.stepped_back))
+            .filter(|_| record.membership.generation == write.generation);
+        let record = Arc::new(record);
+        let stored = Stored { record, write: id, epoch, time, stepped_back, record_bytes };
         Arc::make_mut(&mut self.0).insert(group.into(), stored);
         GroupVerdict::Written
     }
@@ -240,8 +205,13 @@ impl ConsumerGroups {
 }
 
 impl GroupRecord {
-    /// Makes a write's changes, whatever generation it names.
-    pub fn apply(&mut self, GroupWrite { offsets, next, .. }: GroupWrite) {
+    /// Makes a write's changes to a group that stays, whatever generation it names.
+    pub fn apply(&mut self, GroupWrite { offsets, next, removal, .. }: GroupWrite) {
+        if let Some(Removal::Offsets(removed)) = removal {
+            for (topic, index) in removed {
+                self.offsets.remove(&PartitionId { topic, index });
+            }
+        }
         self.offsets.extend(offsets);
         next.into_iter().for_each(|next| self.membership = next);
     }
@@ -259,7 +229,7 @@ impl GroupRecord {
 }
 
 impl Membership {
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         let members = self.members.iter().map(|(id, member)| {
             ENTRY_BYTES + id.len() + member.instance.as_ref().map_or(0, String::len)
         });
@@ -267,47 +237,8 @@ impl Membership {
     }
 }
 
-impl GroupCall {
-    /// About what it takes in memory. A list counts for its answer, which is made anew each time.
-    pub fn bytes(&self) -> usize {
-        ENTRY_BYTES
-            + match &self.request {
-                GroupRequest::Read(group) => group.len(),
-                GroupRequest::Write { group, write, .. } => {
-                    let next_bytes = write.next.as_ref().map_or(0, Membership::bytes);
-                    group.len() + offsets::bytes(&write.offsets) + next_bytes
-                }
-                GroupRequest::List => MOST_GROUP_BYTES / 8,
-            }
-    }
-
-    pub(crate) fn write(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("a call is plain data");
-    }
-
-    pub(crate) fn read(reader: &mut Reader) -> Result<GroupCall, Malformed> {
-        let (call, rest) = postcard::take_from_bytes(reader.0).or(Err(GARBLED))?;
-        reader.0 = rest;
-        Ok(call)
-    }
-}
-
-const GARBLED: Malformed = Malformed("a consumer group's request or answer is garbled");
-
-impl GroupAnswer {
-    /// The body of a [`Reply`](crate::Reply) to a request that was ordered in `epoch`.
-    pub fn encode(&self, epoch: Epoch) -> Vec<u8> {
-        postcard::to_io(&(epoch, self), Vec::new()).expect("an answer is plain data")
-    }
-
-    /// The inverse of [`GroupAnswer::encode`].
-    pub fn decode(body: &[u8]) -> Result<(Epoch, GroupAnswer), Malformed> {
-        postcard::from_bytes(body).or(Err(GARBLED))
-    }
-}
-
 /// Offsets are stored as a list of tuples, since JSON has only text for keys.
-mod offsets {
+pub(super) mod offsets {
     use serde::{Deserialize, Deserializer, Serializer};
 
     use super::{BTreeMap, Committed, OFFSET_BYTES, PartitionId};

@@ -2,6 +2,7 @@
 //! numbered, and which batches of a producer count.
 
 mod fingerprint;
+mod group_calls;
 mod groups;
 mod histories;
 mod pages;
@@ -13,9 +14,12 @@ use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
 pub use self::fingerprint::{Sample, Sampler};
+pub use self::group_calls::{
+    EarlyGroupWrite, GroupAnswer, GroupCall, GroupEpochs, GroupRequest, GroupVerdict, GroupWrite,
+    Removal,
+};
 pub use self::groups::{
-    Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
-    GroupVerdict, GroupWrite, MemberRecord, Membership,
+    Committed, ConsumerGroups, GroupRecord, GroupSummary, MemberRecord, Membership,
 };
 pub use self::histories::Histories;
 pub use self::produced::{ProduceReply, Produced, TopicsSection};

@@ -453,6 +453,7 @@ impl Gateway {
         }
         status.problems.extend(status.engine.as_ref().and_then(stall));
         status.alerts.extend(status.engine.as_ref().and_then(rollout_alert));
+        status.alerts.extend(status.engine.as_ref().and_then(crate::status::groups_alert));
         if status.engine.as_ref().is_some_and(|report| report.lacks_keys) {
             status.alerts.push(crate::checkpoint::lost_keys_alert(&self.name));
         }

@@ -7,8 +7,8 @@ use futures::{FutureExt, TryFutureExt};
 use ledgerline_kafka_server::{Cluster, Ledger, ProducedBatch, Reply, Unavailable};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
-    Extent, GroupAnswer, GroupRecord, GroupRequest, GroupSummary, GroupVerdict, GroupWrite,
-    PartitionId, ProducerId, TopicBatch, Verdict,
+    Extent, GroupAnswer, GroupEpochs, GroupRecord, GroupRequest, GroupSummary, GroupVerdict,
+    GroupWrite, PartitionId, ProducerId, TopicBatch, Verdict,
 };
 use parking_lot::RwLock;
 
@@ -94,11 +94,12 @@ impl Ledger for NodeLedger {
         self.records.end_of_history(partition, history)
     }
 
-    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
-        self.ask(GroupRequest::Read(group.into()), |answer| match answer {
-            GroupAnswer::Read(record) => Some(Arc::unwrap_or_clone(record)),
+    fn read_group(&self, group: &str) -> Reply<(GroupEpochs, GroupRecord)> {
+        let read = self.ask(GroupRequest::Read(group.into()), |answer| match answer {
+            GroupAnswer::Read(record, epochs) => Some((epochs, Arc::unwrap_or_clone(record))),
             _ => None,
-        })
+        });
+        read.map_ok(|(_, group)| group).boxed()
     }
 
     fn write_group(

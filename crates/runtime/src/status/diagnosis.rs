@@ -11,6 +11,7 @@ use super::{LogServerOverview, NodeOverview, Preparation};
 const STALL_MS: u64 = 5000;
 /// Background work that waits for the disk so much of the time has little slack left.
 const DISK_LIMIT_PERCENT: u8 = 60;
+const GROUPS_ALERT_PERCENT: usize = 90;
 const MOST_NAMES: usize = 4;
 
 /// What a replica has waited for too long, if anything.
@@ -35,6 +36,19 @@ pub(crate) fn rollout_alert(report: &Report) -> Option<Alert> {
     let (kind, subject) =
         ("rollout_unfinished".into(), report.named_build.clone().unwrap_or_default());
     report.awaits_rollout.then(|| Alert { kind, subject, message: message.into() })
+}
+
+/// An alert for consumer groups that leave little room for new ones.
+pub(crate) fn groups_alert(report: &Report) -> Option<Alert> {
+    let used_percent = report.groups_used_percent;
+    (used_percent >= GROUPS_ALERT_PERCENT).then(|| Alert {
+        kind: "groups_full".into(),
+        subject: "consumer groups".into(),
+        message: format!(
+            "consumer groups take {used_percent}% of their room, and a new group that does not fit \
+             is refused; delete unused ones with `kafka-consumer-groups.sh --delete`"
+        ),
+    })
 }
 
 /// Names another shard of which this node reaches no replica. An idle replica waits for nothing, so

@@ -31,7 +31,7 @@ use utoipa::ToSchema;
 pub use self::activity::{Activity, HotKey, RecentEpochs};
 pub use self::addressee::{LEDGER_HEADER, accepted, addressed_to};
 pub use self::diagnosis::stall;
-pub(crate) use self::diagnosis::{cut_off, rollout_alert};
+pub(crate) use self::diagnosis::{cut_off, groups_alert, rollout_alert};
 pub(crate) use self::disk::DiskTroubles;
 pub use self::flow::Flow;
 pub(crate) use self::groups::topic_offsets;

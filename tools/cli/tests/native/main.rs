@@ -3,6 +3,7 @@
 mod access;
 mod contract;
 mod faults;
+mod groups;
 #[path = "../../../../crates/kafka-server/tests/clients/librdkafka.rs"]
 mod librdkafka;
 mod moving;

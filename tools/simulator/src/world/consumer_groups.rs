@@ -78,7 +78,7 @@ impl World<'_> {
         let coordinators = &mut self.clients.coordinators;
         let request = coordinators.waiting.remove(&question.request);
         match (GroupAnswer::decode(body), request) {
-            (Ok((after, GroupAnswer::Read(record))), request) => {
+            (Ok((after, GroupAnswer::Read(record, _))), request) => {
                 let offset = record.offsets.get(&PARTITION).map_or(0, |it| it.offset);
                 let possible = question.confirmed..=coordinators.highest_sent;
                 check!(
@@ -91,11 +91,8 @@ impl World<'_> {
                     coordinators.highest_sent = coordinators.highest_sent.max(offset + 1);
                     let next =
                         Committed { offset: offset + 1, leader_epoch: -1, metadata: String::new() };
-                    let write = GroupWrite {
-                        generation: 0,
-                        offsets: [(PARTITION, next)].into(),
-                        next: None,
-                    };
+                    let write =
+                        GroupWrite { offsets: [(PARTITION, next)].into(), ..GroupWrite::default() };
                     let (group, id) = (GROUP.into(), question.request);
                     self.make_group_request(GroupRequest::Write { group, id, after, write });
                 }

@@ -77,9 +77,7 @@ fn a_commit_from_outside_the_group_undoes_a_newer_one_only_if_its_client_is_stil
     assert_eq!(committed(&rig), 40);
 }
 
-/// A known issue. The ledger does not hold whether an offset was a step back.
 #[test]
-#[should_panic = "a confirmed step back was undone"]
 fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back() {
     let rig = Rig::new();
     let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
@@ -93,9 +91,24 @@ fn a_commit_that_is_delayed_until_its_coordinator_is_back_undoes_no_step_back() 
     assert_eq!(committed(&rig), 5, "a confirmed step back was undone");
 }
 
-/// A known issue. The coordinator cannot tell this commit from a delayed one.
 #[test]
-#[should_panic = "a step back was refused"]
+fn a_step_back_is_remembered_though_it_shares_a_write_with_a_step_ahead() {
+    let rig = Rig::new();
+    let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = false);
+    rig.pass(200);
+    let old = first.reconnect(&rig);
+    assert_eq!(first.commit(3), Ok(()));
+    let JoinGroupResponse { member_id, generation_id, .. } = &first.joined;
+    for offset in [25, 5] {
+        first.client.send(8, &commit(GROUP, member_id, *generation_id, offset));
+    }
+    rig.commit();
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[node].is_up = true);
+    assert_eq!((first.commit_late(old, 20), committed(&rig)), (true, 5));
+}
+
+#[test]
 fn a_members_first_commit_to_a_new_coordinator_can_be_a_step_back() {
     let rig = Rig::new();
     let ((mut first, _second), node) = (pair(&rig), usize::from(coordinator(&rig)));

@@ -1,6 +1,7 @@
 //! Consumer groups.
 
 mod commits;
+pub mod deletion;
 
 use bytes::Bytes;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
@@ -525,4 +526,32 @@ fn the_brokers_that_librdkafka_sees_together_list_each_group_once() {
         connect((broker.node_id.0 / 10) as u16).ask(0, &ListGroupsRequest::default()).groups
     });
     assert!(lists.count() <= 1, "a group is listed several times");
+}
+
+#[test]
+fn a_rebalance_ends_at_its_timeout_though_a_dead_member_has_a_longer_session() {
+    let rig = Rig::new();
+    let request = join("").with_session_timeout_ms(300_000).with_rebalance_timeout_ms(10_000);
+    let (mut dead, mut newcomer) = (Consumer::new(&rig), Consumer::new(&rig));
+    dead.client.send(9, &request.clone().with_group_instance_id(Some(text("dead"))));
+    settle(&rig, &mut [&mut dead]);
+    newcomer.client.send(9, &request);
+    rig.pass(9000);
+    rig.commit();
+    newcomer.client.assert_waiting();
+    rig.pass(1000);
+    assert_eq!(settle(&rig, &mut [&mut newcomer]), 2);
+}
+
+#[test]
+fn librdkafka_is_offered_the_new_group_protocol_so_that_it_hears_a_refusal() {
+    let rig = Rig::new();
+    for (software, is_offered) in [("librdkafka", true), ("kgo", false)] {
+        let hello = ApiVersionsRequest::default().with_client_software_name(text(software));
+        let offers = rig.connect(0).ask(3, &hello).api_keys;
+        let key = ApiKey::ConsumerGroupHeartbeat as i16;
+        assert_eq!(offers.iter().any(|offer| offer.api_key == key), is_offered);
+    }
+    let refusal = rig.connect(0).ask(1, &ConsumerGroupHeartbeatRequest::default());
+    assert_eq!(outcome(refusal.error_code), Err(UnsupportedVersion));
 }

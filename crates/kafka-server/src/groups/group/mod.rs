@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! Loading → Empty ⇄ Joining → Advancing → Syncing → Stable → Joining …
+//!             ↓
+//!          Deleting
 //! ```
 //!
 //! Each generation is written to the ledger before any member hears of it, and a write fails if
@@ -10,13 +12,17 @@
 //! A node that takes a group over begins at Stable, so that its consumers need not stop.
 //! One write is under way at a time, and the commits that come meanwhile share the next.
 
+mod removal;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Committed, GroupRecord, GroupWrite, Membership, PartitionId};
+use ledgerline_protocol::topics::{
+    Committed, GroupEpochs, GroupRecord, GroupWrite, Membership, PartitionId, Removal,
+};
 
 use super::commit_order::{CommitOrder, ConnectionNumber};
 use super::member::{
@@ -60,6 +66,8 @@ enum Phase {
         deadline: Duration,
     },
     Stable,
+    /// It was empty, and is to be deleted. Those who ask meanwhile must ask again.
+    Deleting,
 }
 
 #[derive(Default)]
@@ -67,6 +75,8 @@ pub(super) struct Group {
     phase: Phase,
     /// When this node last read or wrote the ledger's record.
     known_at: Epoch,
+    /// Whether the ledger had a record of it then.
+    is_stored: bool,
     generation: i32,
     protocol_type: String,
     protocol: String,
@@ -83,6 +93,8 @@ pub(super) struct Group {
     deferred: Vec<Request>,
     /// The commits for the next write.
     offsets: BTreeMap<PartitionId, Committed>,
+    steps_back: bool,
+    removal: Option<Removal>,
     committers: Vec<Answer<()>>,
     commit_order: CommitOrder,
     /// Commits that count only if their clients are still there at these times. Oldest first.
@@ -98,6 +110,7 @@ struct CallUnderWay {
     restarted: Vec<String>,
     advances: bool,
     has_offsets: bool,
+    deletes: bool,
 }
 
 impl Group {
@@ -109,7 +122,7 @@ impl Group {
         self.last_used = now;
         let changes_members = matches!(request, Request::Join(..) | Request::Leave(..));
         match (&self.phase, request) {
-            (Phase::Loading, request) => self.deferred.push(request),
+            (Phase::Loading | Phase::Deleting, request) => self.deferred.push(request),
             (Phase::Advancing, request) if changes_members => self.deferred.push(request),
             (_, Request::Join(joiner, answer)) => self.join(joiner, answer, now),
             (_, Request::Sync(caller, assignments, answer)) => {
@@ -121,6 +134,10 @@ impl Group {
             (_, Request::Leave(caller, answer)) => _ = answer.send(self.leave(&caller, now)),
             (_, Request::Commit(commit)) => self.commit(commit, now),
             (_, Request::Describe(answer)) => _ = answer.send(Ok(self.describe())),
+            (_, Request::Delete(answer)) => self.delete(answer),
+            (_, Request::DeleteOffsets { partitions, spared, answer }) => {
+                self.delete_offsets(partitions, spared, answer)
+            }
         }
         self.advance_if_ready(now);
     }
@@ -129,13 +146,14 @@ impl Group {
     /// sync here, and that begins it again.
     pub fn handle_loaded(
         &mut self,
-        epoch: Epoch,
+        epochs: GroupEpochs,
         GroupRecord { membership, offsets }: GroupRecord,
         next_connection: ConnectionNumber,
         now: Duration,
     ) {
-        self.known_at = epoch;
-        self.commit_order = CommitOrder::loaded(&offsets, next_connection);
+        self.known_at = epochs.read;
+        self.is_stored = epochs.written.is_some();
+        self.commit_order = CommitOrder::loaded(&offsets, epochs, next_connection);
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
         // A member can take a whole session to notice that its coordinator is silent.
@@ -150,6 +168,7 @@ impl Group {
 
     pub fn handle_written(&mut self, epoch: Epoch, now: Duration) {
         self.known_at = epoch;
+        self.is_stored = true;
         let call = self.call.take().expect("a write was under way");
         call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
         self.known_since = now;
@@ -189,6 +208,9 @@ impl Group {
         self.deferred.retain(|request| !request.is_abandoned());
         self.committers.retain(|answer| !answer.is_canceled());
         self.doubted.retain(|(_, commit)| !commit.answer.is_canceled());
+        if matches!(self.phase, Phase::Deleting) {
+            return;
+        }
         for (_, commit) in Vec::from_iter(self.doubted.extract_if(.., |(due, _)| *due <= now)) {
             match self.may_commit(&commit.caller, now) {
                 Ok(()) => self.take(commit),
@@ -196,7 +218,7 @@ impl Group {
             }
         }
         let is_overdue = match self.phase {
-            Phase::Loading | Phase::Advancing => return,
+            Phase::Loading | Phase::Advancing | Phase::Deleting => return,
             Phase::Joining { deadline, .. } | Phase::Syncing { deadline } => now >= deadline,
             Phase::Empty | Phase::Stable => false,
         };
@@ -220,7 +242,12 @@ impl Group {
         } else if matches!(self.phase, Phase::Loading) {
             self.call = Some(CallUnderWay::default());
             return Some(LedgerCall::Read);
-        } else if !has_new_ids && !renews && self.committers.is_empty() && self.offsets.is_empty() {
+        } else if !has_new_ids
+            && !renews
+            && self.committers.is_empty()
+            && self.offsets.is_empty()
+            && self.removal.is_none()
+        {
             return None;
         }
         self.call = Some(CallUnderWay {
@@ -228,17 +255,21 @@ impl Group {
             restarted: std::mem::take(&mut self.restarted),
             advances,
             has_offsets: !self.offsets.is_empty(),
+            deletes: self.removal == Some(Removal::Group),
         });
         let next = has_new_ids.then(|| Membership {
             generation: if advances { self.next_generation() } else { self.generation },
             protocol_type: self.protocol_type.clone(),
             members: self.members.iter().map(|(id, it)| (id.clone(), it.record.clone())).collect(),
         });
-        let offsets = std::mem::take(&mut self.offsets);
-        Some(LedgerCall::Write(
-            self.known_at,
-            GroupWrite { generation: self.generation, offsets, next },
-        ))
+        let write = GroupWrite {
+            generation: self.generation,
+            offsets: std::mem::take(&mut self.offsets),
+            next,
+            steps_back: std::mem::take(&mut self.steps_back),
+            removal: self.removal.take(),
+        };
+        Some(LedgerCall::Write(self.known_at, write))
     }
 
     fn is_due_for_renewal(&self) -> bool {
@@ -278,7 +309,7 @@ impl Group {
     pub fn state(&self) -> Option<&'static str> {
         Some(match self.phase {
             Phase::Loading => return None,
-            Phase::Empty => "Empty",
+            Phase::Empty | Phase::Deleting => "Empty",
             Phase::Joining { .. } | Phase::Advancing => "PreparingRebalance",
             Phase::Syncing { .. } => "CompletingRebalance",
             Phase::Stable => "Stable",
@@ -424,7 +455,7 @@ impl Group {
     }
 
     fn take(&mut self, Commit { offsets, by, answer, .. }: Commit) {
-        self.commit_order.note(&offsets, by);
+        self.steps_back |= self.commit_order.note(&offsets, by);
         self.offsets.extend(offsets);
         self.committers.push(answer);
     }

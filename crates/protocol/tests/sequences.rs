@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::Reader;
-use ledgerline_protocol::topics::Verdict::{Crowded, Fenced, Gap, OutOfOrder, Repeat, Taken};
+use ledgerline_protocol::topics::Verdict::{Crowded, Fenced, Gap, Overlaps, Repeat, Taken};
 use ledgerline_protocol::topics::{
     Moment, ProducerId, ProducerRoom, SequenceLimits, Sequences, Stamp, Verdict,
 };
@@ -39,6 +39,7 @@ fn batch(birth: u64, sequence: u32) -> Stamp {
         unanswered: 0,
         is_oldest: false,
         sample: None,
+        checksum: None,
     }
 }
 
@@ -74,18 +75,40 @@ fn an_early_batch_is_a_gap_and_a_late_one_a_repeat() {
     let mut story = vec![(1, batch(1, 0), Taken(0)), (1, batch(1, 4), Gap)];
     story.extend((1..6).map(|n| (2, batch(1, 2 * n), Taken(u64::from(2 * n)))));
     story.extend([
-        (3, batch(1, 2), Repeat(Some(2))),
-        (3, batch(1, 0), Repeat(None)),
-        (3, batch(1, 11), OutOfOrder),
+        (3, batch(1, 2), Repeat(2)),
+        (3, batch(1, 0), Overlaps(2)),
+        (3, batch(1, 11), Overlaps(12)),
     ]);
     play(Sequences::default(), &story);
+}
+
+#[test]
+fn only_the_same_checksum_proves_a_repeat_also_after_a_restore() {
+    let with = |checksum, sequence| Stamp { checksum: Some(checksum), ..batch(1, sequence) };
+    let mut table = Sequences::default();
+    // An earlier release logged the first of these, and a producer of its own came before each.
+    for stamp in [batch(2, 0), batch(1, 0), batch(3, 0), with(5, 2)] {
+        table.admit(&stamp, at(3), &LIMITS);
+        let mut logged = Vec::new();
+        stamp.encode(&mut logged);
+        assert_eq!(Stamp::read(&mut Reader(&logged)), Ok(stamp));
+    }
+    let story = [
+        (4, with(5, 2), Repeat(6)),
+        (4, with(6, 2), Overlaps(8)),
+        (4, with(5, 1), Overlaps(7)),
+        (4, with(5, 0), Overlaps(4)),
+        (4, batch(1, 0), Repeat(2)),
+        (4, with(6, 4), Taken(8)),
+    ];
+    play(Sequences::read(&mut Reader(&encoded(&table))).unwrap(), &story);
 }
 
 #[test]
 fn a_deep_pipeline_keeps_every_offset_that_it_may_ask_for() {
     let deep = |n: u8| Stamp { unanswered: n, ..batch(1, 2 * u32::from(n)) };
     let sent = (0..60).map(|n| (1, deep(n), Taken(2 * u64::from(n))));
-    let resent = (0..60).map(|n| (2, deep(n), Repeat(Some(2 * u64::from(n)))));
+    let resent = (0..60).map(|n| (2, deep(n), Repeat(2 * u64::from(n))));
     play(Sequences::default(), &Vec::from_iter(sent.chain(resent)));
 }
 
@@ -109,7 +132,7 @@ fn only_a_producer_that_may_have_been_forgotten_resumes_and_only_with_its_oldest
         (5, batch(5, 0), Taken(0)),
         (2000, batch(5, 4), Gap),
         (2000, oldest(batch(5, 2)), Taken(2)),
-        (2000, batch(5, 0), OutOfOrder),
+        (2000, batch(5, 0), Overlaps(2)),
         (2000, oldest(batch(6, 2)), Gap),
     ];
     play(Sequences::default(), &story);
@@ -126,9 +149,9 @@ fn a_crowd_pushes_out_nobody_who_may_still_retry() {
     let mut story = Vec::from_iter((0..4).map(|n| (10, batch(n, 0), Taken(2 * n))));
     story.extend([
         (109, batch(9, 0), Crowded),
-        (109, batch(0, 0), Repeat(Some(0))),
+        (109, batch(0, 0), Repeat(0)),
         (110, batch(9, 0), Taken(8)),
-        (110, batch(0, 0), Repeat(Some(0))),
+        (110, batch(0, 0), Repeat(0)),
     ]);
     play(Sequences::default(), &story);
 }
@@ -142,7 +165,7 @@ fn a_producer_of_an_outside_kafka_resumes_and_its_sequence_wraps() {
         (51, stamp(1), Gap),
         (51, stamp(last), Taken(902)),
         (51, stamp(1), Taken(904)),
-        (51, stamp(last), Repeat(Some(902))),
+        (51, stamp(last), Repeat(902)),
     ];
     play(Sequences::inherited(900, Epoch(50)), &story);
 }
@@ -209,14 +232,12 @@ fn run_history(seed: u64, seen: &mut BTreeMap<&'static str, u32>) {
                     ("resumed", stamp.sequence == *next && offset == end)
                 }
                 Taken(offset) => ("taken", stamp.sequence == *next && offset == end),
-                Repeat(offset) => {
-                    ("repeat", offset.is_some() && offset == offsets.get(&key).copied())
-                }
+                Repeat(offset) => ("repeat", offsets.get(&key) == Some(&offset)),
                 Gap => ("gap", stamp.sequence > *next),
                 Crowded => {
                     ("crowded", table.producers() == LIMITS.producers && (*next == 0 || has_paused))
                 }
-                Fenced | OutOfOrder | Verdict::PutOff | Verdict::Renumbered => ("refused", false),
+                Fenced | Overlaps(_) | Verdict::PutOff | Verdict::Renumbered => ("refused", false),
             };
             assert!(is_right, "seed {seed}: {verdict:?} for {stamp:?}, with {next} next");
             *seen.entry(kind).or_default() += 1;
@@ -288,7 +309,7 @@ fn a_large_crowd_takes_little_memory_and_is_forgotten_idlest_first() {
     let now = at(limits.idle_when_crowded.as_millis() as u64 + CROWD / 2);
     (0..CROWD).for_each(|_| restored.expire(now, &limits));
     for (turn, birth) in (0..).zip(births) {
-        let expected = if turn <= CROWD / 2 { Crowded } else { Repeat(Some(2 * turn)) };
+        let expected = if turn <= CROWD / 2 { Crowded } else { Repeat(2 * turn) };
         assert_eq!(restored.admit(&batch(birth, 0), now, &limits), expected);
     }
 }

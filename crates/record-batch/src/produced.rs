@@ -33,6 +33,8 @@ pub struct Produced {
     pub expanded_bytes: u64,
     /// Its place in its producer's sequence, if the producer is idempotent.
     pub sequence: Option<ProducerSequence>,
+    /// Its CRC, which covers its records as they are packed.
+    pub checksum: Option<u32>,
 }
 
 /// Why a produced batch is not taken.
@@ -111,7 +113,8 @@ impl Produced {
                 Err(Refusal::Invalid("its compressed data must be one plain and intact stream"))
             }
             Ok(Ending::Complete) => {
-                Ok(Produced { count, newest_timestamp_ms, expanded_bytes, sequence })
+                let checksum = batch.checksum();
+                Ok(Produced { count, newest_timestamp_ms, expanded_bytes, sequence, checksum })
             }
             Ok(Ending::Paused) => {
                 // Nobody will resume this reading.

@@ -94,7 +94,11 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 #[test]
 fn kafka_clients_of_real_nodes_get_every_promise_under_faults_and_while_lanes_change() {
     let text = simulate(&["0..40", "--native", "--small-limits"]);
-    expect_paths(&text, &["produced batches acknowledged", "state syncs", "pieces spilled"], 10);
+    expect_paths(
+        &text,
+        &["produced batches acknowledged", "sequences used again", "state syncs", "pieces spilled"],
+        10,
+    );
     let text = simulate(&["0..40", "--native", "--change-lanes"]);
     expect_paths(&text, &["produced batches acknowledged", "lanes added", "lanes retired"], 10);
 }

@@ -111,7 +111,13 @@ fn native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_su
             _ => scenario.with_lane_changes().with_expiry().with_lone_survivors(),
         }
     }));
-    for what in ["produced batches repeated", "lanes retired", "partitions moved", "state syncs"] {
+    for what in [
+        "produced batches repeated",
+        "sequences used again",
+        "lanes retired",
+        "partitions moved",
+        "state syncs",
+    ] {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 100, "the seeds show `{what}` only {count} times");
     }

@@ -232,7 +232,7 @@ impl ProducedIntake {
         self.sequences.values_mut().for_each(|(_, table)| table.settle(epoch));
     }
 
-    /// Answers a copy of a batch that is taken already, and says whether it is one. If those waited
+    /// Answers a copy whose sequence is taken already, and says whether it is one. If those waited
     /// for the log, clients that time out and retry could fill a slow lane with nothing else.
     fn answer_repeat(&mut self, copy: &Produced) -> bool {
         let verdict =

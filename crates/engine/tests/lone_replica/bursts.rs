@@ -27,6 +27,7 @@ pub fn produced(number: u32) -> Produced {
             unanswered: 0,
             is_oldest: false,
             sample: None,
+            checksum: None,
         },
         newest_timestamp_ms: 0,
         expanded_bytes: 0,

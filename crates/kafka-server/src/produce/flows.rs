@@ -4,7 +4,8 @@
 //! double nor reorder them. For an idempotent client it watches the gaps. A client that is refused
 //! starts again from its oldest batch, so one that has all its answers and comes back with the
 //! lowest refused sequence has nothing earlier to send. If it does that for long, the missing batch
-//! will never come.
+//! will never come. A batch that differs from the one taken under its sequence number waits likewise:
+//! the client gives it the next number once the earlier batch has had its answer.
 //!
 //! A client that is not idempotent has more batches under way when it hears that one was put off.
 //! Those are refused until that one returns, which shows by its first record.
@@ -32,7 +33,7 @@ const GAP_PATIENCE: (u32, Duration) = (5, Duration::from_secs(30));
 const RETRY_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Flows {
-    broker: Arc<Broker>,
+    pub(super) broker: Arc<Broker>,
     /// From its first batch that has no sequence.
     own: Option<Numbering>,
     is_own_broken: bool,
@@ -59,6 +60,15 @@ struct PutOff {
     first_record: u64,
     /// When the client last heard so. `None` while the next such answer is yet to be given.
     refused_at: Option<Duration>,
+}
+
+/// What a refused batch waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// Another of its producer's batches, which that may have given up.
+    ForItsProducer,
+    /// Room or a schema.
+    ForTheLedger,
 }
 
 /// The lowest batch that has been refused as early, since the last that was taken.
@@ -173,6 +183,7 @@ impl Flows {
             unanswered,
             is_oldest: unanswered == 0,
             sample: None,
+            checksum: batch.sequence.and(batch.checksum),
         };
         let stamp = match batch.sequence {
             None => {
@@ -199,21 +210,20 @@ impl Flows {
         stamp
     }
 
-    /// Notes that a batch has its answer. Returns whether that is a gap which will never close.
+    /// Notes that a batch has its answer. Returns whether it is blocked for good.
     pub(super) fn answered(
         &mut self,
         partition: PartitionId,
         stamp: &Stamp,
-        verdict: Option<Verdict>,
+        wait: Option<Wait>,
         now: Duration,
     ) -> bool {
-        let must_wait = matches!(verdict, Some(Verdict::Gap | Verdict::Crowded | Verdict::PutOff));
         let flow = self.count_answer(partition);
         match &mut flow.gap {
-            _ if !must_wait => flow.gap = None,
+            _ if wait.is_none() => flow.gap = None,
             Some(gap) if gap.is_at(stamp) => {
                 gap.refusals = gap.refusals.saturating_add(1);
-                gap.is_final = verdict == Some(Verdict::Gap)
+                gap.is_final = wait == Some(Wait::ForItsProducer)
                     && gap.refusals >= GAP_PATIENCE.0
                     && now - gap.since >= GAP_PATIENCE.1;
                 return gap.is_final;

@@ -8,15 +8,18 @@
 //! it again when the stall ends. If a batch is logged all the same, its partition refuses the repeat.
 
 mod flows;
+mod overlap;
 mod schema_ids;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, MaybeDone, maybe_done};
 use kafka_protocol::ResponseError;
@@ -29,11 +32,14 @@ use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Batch, Produced, Record, Refusal, Scratch};
 use ledgerline_protocol::topics::{PartitionId, Sampler, Stamp, Verdict};
 
+use self::flows::Wait;
 pub(crate) use self::flows::{Flows, Numbering};
+use self::overlap::Overlap;
 use self::schema_ids::SchemaIds;
+use crate::broker::Misuse;
 use crate::connection::Asker;
 use crate::wire::{Call, code, millis, text};
-use crate::{Close, Cluster, ProducedBatch, Reply, Response, Room, Topic};
+use crate::{Broker, Close, Cluster, ProducedBatch, Reply, Response, Room, Topic};
 
 /// Every client gives up at once on this error.
 pub(crate) const NO_TRANSACTIONS: Failure = (
@@ -55,9 +61,16 @@ const WITHDRAWN: Failure =
     (ResponseError::RequestTimedOut, "the ledger has stalled; send it again");
 /// Kafka has no final error that leaves open whether the records were written. This is librdkafka's own
 /// for a delivery timeout, which does. Other clients take it for `UNKNOWN_SERVER_ERROR`.
+const OUTCOME_UNKNOWN: ResponseError = ResponseError::Unknown(-192);
 const RENUMBERED: Failure = (
-    ResponseError::Unknown(-192),
+    OUTCOME_UNKNOWN,
     "some of these events may have run, as this producer sent their like under its last epoch",
+);
+const SEQUENCE_REUSED: &str = "this producer has sent other events under these sequence numbers; \
+                               if this persists, start a new producer";
+const UNPROVEN_REPEAT: Failure = (
+    ResponseError::RequestTimedOut,
+    "some of these sequence numbers are taken, and the stored events do not show a whole repeat",
 );
 /// Clients that fail over quickly set timeouts which a busy ledger would often pass.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -95,8 +108,11 @@ struct HandedOver {
     first_record: u64,
     is_idempotent: bool,
     /// `None` once it is withdrawn.
-    verdict: Option<MaybeDone<Reply<Verdict>>>,
+    verdict: Option<MaybeDone<Reply<Judgement>>>,
 }
+
+/// A verdict, and how the records compare if it says that an idempotent client's batch overlaps.
+type Judgement = (Verdict, Option<Overlap>);
 
 impl Producing {
     pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
@@ -168,8 +184,12 @@ impl Producing {
         sound.retain(|batch| !is_held || flows.is_own(&batch.stamp));
         let handed_over = batches.iter_mut().filter_map(|(_, batch)| batch.as_mut().ok());
         let handed_over = handed_over.filter(|batch| !(is_held && batch.is_idempotent));
-        for (batch, verdict) in handed_over.zip(asker.broker.ledger.produce(sound)) {
-            batch.verdict = Some(maybe_done(verdict));
+        let contents = Vec::from_iter(sound.iter().map(|batch| batch.bytes.clone()));
+        let verdicts = asker.broker.ledger.produce(sound);
+        for ((batch, verdict), bytes) in handed_over.zip(verdicts).zip(contents) {
+            let comparable = (wants_answer && batch.is_idempotent).then_some(bytes);
+            let judgement = judge(asker.broker.clone(), batch.partition, verdict, comparable);
+            batch.verdict = Some(maybe_done(judgement));
         }
         let patience = may_withdraw.then(|| {
             let clock = asker.broker.clock.clone();
@@ -259,13 +279,18 @@ impl HandedOver {
             return Ok(Err(WITHDRAWN));
         };
         let verdict = Pin::new(verdict).take_output().expect("the verdict is in");
-        let verdict = verdict.map_err(|_| Close::UnknownOutcome)?;
-        let is_hopeless = flows.answered(self.partition, &self.stamp, Some(verdict), now);
+        let (verdict, overlap) = verdict.map_err(|_| Close::UnknownOutcome)?;
+        let wait = match verdict {
+            Verdict::Gap => Some(Wait::ForItsProducer),
+            Verdict::Crowded | Verdict::PutOff => Some(Wait::ForTheLedger),
+            _ => (overlap == Some(Overlap::Different)).then_some(Wait::ForItsProducer),
+        };
+        let is_hopeless = flows.answered(self.partition, &self.stamp, wait, now);
         // Every client retries this error as it is, without a new epoch or a look at metadata.
         let retry = ResponseError::NotEnoughReplicas;
         let out_of_order = ResponseError::OutOfOrderSequenceNumber;
         Ok(Err(match verdict {
-            Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
+            Verdict::Taken(offset) | Verdict::Repeat(offset) => return Ok(Ok(offset)),
             _ if flows.is_put_off(
                 self.partition,
                 (&self.stamp, self.first_record),
@@ -280,18 +305,51 @@ impl HandedOver {
                 flows.break_own();
                 return Err(Close::UnknownOutcome);
             }
-            Verdict::Repeat(None) => {
-                (ResponseError::DuplicateSequenceNumber, "it was taken before")
-            }
+            Verdict::Overlaps(_) => match overlap.unwrap_or(Overlap::Unproven) {
+                Overlap::Same(offset) => return Ok(Ok(offset)),
+                // Clients take this for success.
+                Overlap::Scattered => {
+                    (ResponseError::DuplicateSequenceNumber, "all these events were taken before")
+                }
+                Overlap::Different if is_hopeless => {
+                    if flows.broker.may_warn(Misuse::ReusedSequence) {
+                        let partition = self.partition.index;
+                        tracing::warn!(partition, "a Kafka client is refused: {SEQUENCE_REUSED}");
+                    }
+                    (OUTCOME_UNKNOWN, SEQUENCE_REUSED)
+                }
+                Overlap::Different => (ResponseError::RequestTimedOut, SEQUENCE_REUSED),
+                Overlap::Unproven => UNPROVEN_REPEAT,
+                Overlap::Elsewhere => (
+                    ResponseError::NotLeaderOrFollower,
+                    "only the partition's replicas can tell whether this is a repeat",
+                ),
+            },
             Verdict::Gap if is_hopeless => (out_of_order, "an earlier batch is missing for good"),
             Verdict::Gap => (retry, "an earlier batch of this producer has yet to arrive"),
             Verdict::Crowded => (retry, "the partition has too many producers; reuse them"),
             Verdict::PutOff => (retry, NO_SCHEMA),
-            Verdict::OutOfOrder => (out_of_order, "it overlaps an earlier batch"),
             Verdict::Fenced => (ResponseError::InvalidProducerEpoch, "a later epoch has begun"),
             Verdict::Renumbered => RENUMBERED,
         }))
     }
+}
+
+fn judge(
+    broker: Arc<Broker>,
+    partition: PartitionId,
+    verdict: Reply<Verdict>,
+    comparable: Option<Bytes>,
+) -> Reply<Judgement> {
+    Box::pin(async move {
+        let verdict = verdict.await?;
+        let (Verdict::Overlaps(before), Some(bytes)) = (verdict, comparable) else {
+            return Ok((verdict, None));
+        };
+        // Boxed, so that the usual batch allocates no room for a comparison.
+        let overlap = overlap::compare(&broker, partition, &bytes, before).boxed().await;
+        Ok((verdict, Some(overlap)))
+    })
 }
 
 /// Tells one client's records apart by their lengths and both their ends.

@@ -213,7 +213,7 @@ impl State {
         let verdict = table.admit_batch((&batch.stamp, &batch.bytes), self.now, &self.limits);
         if let Verdict::Taken(first) = verdict {
             // As if the node had sent it twice.
-            assert_eq!(table.admit(&batch.stamp, self.now, &self.limits), Verdict::Repeat(Some(first)));
+            assert_eq!(table.admit(&batch.stamp, self.now, &self.limits), Verdict::Repeat(first));
             self.run(batch, first);
         }
         if mishap.is_some() { Err(Unavailable) } else { Ok(verdict) }

@@ -9,5 +9,6 @@ mod memory;
 mod memory_ledger;
 mod metadata;
 mod produce;
+mod repeats;
 mod rig;
 mod stalls;

@@ -1,15 +1,18 @@
 //! What a partition knows of each producer, packed into pages that copies of the table share.
 //!
 //! A node can know a million pairs of producer and partition, and each checkpoint takes a copy of all.
-//! So a producer is held in its stored form, of 20 to 90 bytes, and decoded when it is needed.
+//! So a producer is held in its stored form, of 20 to 110 bytes, and decoded when it is needed.
 //!
 //! ```text
 //! page     = (length producer)*
 //! producer = id | epoch | last use | records taken | batches
-//! batches  = count (sequence count offset)*   or   0 count (sequence count offset sample)*
+//! batches  = count (sequence count offset)*
+//!          | 0 count (sequence count offset sample)*
+//!          | 0 0 count (sequence count offset sample checksum)*
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use ledgerline_api::erased::LedgerTime;
@@ -28,7 +31,7 @@ const SOUND: &str = "a page holds what was encoded into it";
 pub(super) struct Producer {
     pub epoch: u16,
     pub last_used: Moment,
-    /// How many records in a row it has had taken, up to `u32::MAX`.
+    /// How many records in a row it has had taken, up to `u32::MAX`. Only its stored form needs this.
     pub taken: u32,
     /// Oldest first, and never empty.
     pub batches: Vec<Remembered>,
@@ -40,6 +43,7 @@ pub(super) struct Remembered {
     pub count: u32,
     pub offset: u64,
     pub sample: Option<Sample>,
+    pub checksum: Option<NonZeroU32>,
 }
 
 /// A map from ids to producers.
@@ -176,7 +180,7 @@ fn producer_in(entry: &[u8]) -> Producer {
 }
 
 impl Producer {
-    /// Without samples it has the bytes that earlier releases gave it, which replicas compare.
+    /// Without checksums it has the bytes that earlier releases gave it, which replicas compare.
     fn encode(&self, id: ProducerId) -> Vec<u8> {
         let mut out = Vec::with_capacity(128);
         id.encode(&mut out);
@@ -184,14 +188,19 @@ impl Producer {
         out.put_number(self.last_used.epoch.0);
         out.put_number(self.last_used.time.0);
         out.put_number(self.taken.into());
-        let has_samples = self.batches.iter().any(|batch| batch.sample.is_some());
+        let has_checksums = self.batches.iter().any(|batch| batch.checksum.is_some());
+        let has_samples = has_checksums || self.batches.iter().any(|batch| batch.sample.is_some());
         out.extend(has_samples.then_some(0));
+        out.extend(has_checksums.then_some(0));
         out.put_list(&self.batches, |out, batch| {
             out.put_number(batch.sequence.into());
             out.put_number(batch.count.into());
             out.put_number(batch.offset);
             if has_samples {
                 Sample::encode(batch.sample, out);
+            }
+            if has_checksums {
+                out.extend(batch.checksum.map_or(0, NonZeroU32::get).to_le_bytes());
             }
         });
         out
@@ -207,12 +216,15 @@ impl Producer {
         let ((epoch, last_used), taken) = (Producer::read_head(reader)?, reader.number()?);
         let has_samples = reader.0.first() == Some(&0);
         reader.take(has_samples.into())?;
+        let has_checksums = reader.0.first() == Some(&0);
+        reader.take(has_checksums.into())?;
         let batches = reader.list(|reader| {
             Ok(Remembered {
                 sequence: reader.number()?,
                 count: reader.number()?,
                 offset: reader.number::<i64>()?.cast_unsigned(),
                 sample: if has_samples { Sample::read(reader)? } else { None },
+                checksum: NonZeroU32::new(if has_checksums { reader.fixed_narrow()? } else { 0 }),
             })
         })?;
         if batches.is_empty() {

@@ -138,6 +138,8 @@ pub struct Stamp {
     pub is_oldest: bool,
     /// Some of its records, if its client is idempotent.
     pub sample: Option<Sample>,
+    /// The batch's CRC, if its client numbered it. Without one, its numbers alone make it a repeat.
+    pub checksum: Option<u32>,
 }
 
 impl Stamp {
@@ -161,22 +163,31 @@ impl Stamp {
         out.put_number(self.producer_epoch.into());
         out.put_number(self.sequence.into());
         out.put_number(self.count.into());
-        let flags = u8::from(self.is_oldest) | u8::from(self.sample.is_some()) << 1;
+        let flags = u8::from(self.is_oldest)
+            | u8::from(self.sample.is_some()) << 1
+            | u8::from(self.checksum.is_some()) << 2;
         out.extend([self.unanswered, flags]);
         if self.sample.is_some() {
             Sample::encode(self.sample, out);
         }
+        out.extend(self.checksum.into_iter().flat_map(u32::to_le_bytes));
     }
 
     /// Decodes one from the front of `reader`.
     pub fn read(reader: &mut Reader) -> Result<Stamp, Malformed> {
         let (producer, producer_epoch) = (ProducerId::read(reader)?, reader.number()?);
         let (sequence, count, unanswered) = (reader.number()?, reader.number()?, reader.byte()?);
-        let (is_oldest, has_sample) =
-            reader.one_of([(false, false), (true, false), (false, true), (true, true)])?;
-        let sample = if has_sample { Sample::read(reader)? } else { None };
-        let stamp =
-            Stamp { producer, producer_epoch, sequence, count, unanswered, is_oldest, sample };
+        let flags: u8 = reader.one_of([0, 1, 2, 3, 4, 5, 6, 7])?;
+        let stamp = Stamp {
+            producer,
+            producer_epoch,
+            sequence,
+            count,
+            unanswered,
+            is_oldest: flags & 1 != 0,
+            sample: if flags & 2 != 0 { Sample::read(reader)? } else { None },
+            checksum: if flags & 4 != 0 { Some(reader.fixed_narrow()?) } else { None },
+        };
         stamp.is_valid().then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
     }
 }
@@ -191,12 +202,13 @@ pub(super) fn distance(from: u32, to: u32) -> u32 {
 pub enum Verdict {
     /// Its records have the offsets from this one on.
     Taken(u64),
-    /// It was taken before, at this offset if that is still known.
-    Repeat(Option<u64>),
+    /// The same bytes were taken before, at this offset.
+    Repeat(u64),
     /// A batch before it is missing, or may be. It can be taken once that has come.
     Gap,
-    /// It overlaps what was taken, and is no repeat of it. No correct producer sends one.
-    OutOfOrder,
+    /// Its first sequence number is taken, and only the stored records can show whether it repeats
+    /// them. All that have one of its numbers lie before this offset.
+    Overlaps(u64),
     /// Its producer has begun a later epoch.
     Fenced,
     /// Its producer is new, and the partition has no room for it until others have been idle.

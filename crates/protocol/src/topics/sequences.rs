@@ -1,13 +1,15 @@
 //! One partition's producers: which of their batches count, and the offsets that those get.
 //!
 //! The table follows from the stamps in the order log, so all replicas hold the same one. It covers
-//! one partition, so that dealing lanes anew moves it whole. Its rules are Kafka's, with three more:
+//! one partition, so that dealing lanes anew moves it whole. Its rules are Kafka's, with four more:
 //!
 //! - A producer that the table does not know must begin at sequence 0. Kafka takes any, and then a
 //!   first batch that was overtaken passes for a repeat, and is lost. A producer that may have been
 //!   forgotten can resume anywhere, but only with a batch that is known to be its oldest.
 //! - A batch that is early is a [gap](Verdict::Gap), and never out of order. On the latter a client
 //!   begins a new epoch, in which it sends again what may have been taken.
+//! - A batch is a repeat only if it has the checksum of the one that was taken. Any other under a taken
+//!   sequence number [overlaps](Verdict::Overlaps), and its gateway compares the records.
 //! - A client that begins a new epoch anyway packs its unanswered records anew, from some record of a
 //!   remembered batch on. So if the epoch's first batch holds a repeat, it holds a sampled record of such
 //!   a batch, and is [refused](Verdict::Renumbered).
@@ -16,6 +18,7 @@
 //! keeps what each change replaced, until that epoch is [settled](Sequences::settle).
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use super::Sample;
@@ -160,13 +163,14 @@ impl Sequences {
             None => Verdict::Taken(self.next_offset),
         };
         if let Verdict::Taken(offset) = verdict {
-            let Stamp { producer_epoch: epoch, sequence, count, sample, .. } = *stamp;
+            let Stamp { producer_epoch: epoch, sequence, count, sample, checksum, .. } = *stamp;
             let same_epoch = known.filter(|producer| producer.epoch == epoch);
             let (taken, mut batches) =
                 same_epoch.map(|producer| (producer.taken, producer.batches)).unwrap_or_default();
             let earlier = usize::from(stamp.unanswered).max(LEAST_REMEMBERED_BATCHES - 1);
             batches.drain(..batches.len().saturating_sub(earlier));
-            batches.push(Remembered { sequence, count, offset, sample });
+            let checksum = checksum.and_then(NonZeroU32::new);
+            batches.push(Remembered { sequence, count, offset, sample, checksum });
             let taken = taken.saturating_add(count);
             let producer = Producer { epoch, last_used: now, taken, batches };
             self.change(now.epoch, stamp.producer, Some(producer));
@@ -178,10 +182,10 @@ impl Sequences {
         verdict
     }
 
-    /// The verdict on a batch, if that is already taken. It changes nothing.
+    /// The verdict on a batch, if its sequence is already taken. It changes nothing.
     pub fn repeat_of(&self, stamp: &Stamp) -> Option<Verdict> {
         let verdict = self.producers.get(stamp.producer)?.judge(stamp);
-        verdict.filter(|verdict| matches!(verdict, Verdict::Repeat(_)))
+        verdict.filter(|verdict| matches!(verdict, Verdict::Repeat(_) | Verdict::Overlaps(_)))
     }
 
     /// Forgets the producers that have long been idle. [`Sequences::admit`] does so too.
@@ -290,17 +294,32 @@ impl Producer {
         }
         let last = self.batches.last().expect("a producer has a batch");
         let next = last.sequence.wrapping_add(last.count) & LAST_SEQUENCE;
-        let is_it = |it: &&Remembered| (it.sequence, it.count) == (stamp.sequence, stamp.count);
+        let is_same = |batch: &&Remembered| {
+            let has_same_bytes = stamp.checksum.is_none()
+                || stamp.checksum == batch.checksum.map(NonZeroU32::get)
+                || planted!("a-repeat-is-known-by-its-sequence");
+            (batch.sequence, batch.count) == (stamp.sequence, stamp.count) && has_same_bytes
+        };
         if stamp.sequence == next {
             None
-        } else if let Some(batch) = self.batches.iter().rfind(is_it) {
-            Some(Verdict::Repeat(Some(batch.offset)))
+        } else if let Some(batch) = self.batches.iter().rfind(is_same) {
+            Some(Verdict::Repeat(batch.offset))
         } else if stamp.follows(next) {
             Some(Verdict::Gap)
-        } else if (stamp.count..=self.taken).contains(&distance(stamp.sequence, next)) {
-            Some(Verdict::Repeat(None))
         } else {
-            Some(Verdict::OutOfOrder)
+            let later = distance(stamp.sequence, next).saturating_sub(stamp.count);
+            Some(Verdict::Overlaps(self.end_without(later.into())))
         }
+    }
+
+    /// An offset before which all its records lie, but for so many of its newest.
+    fn end_without(&self, mut newest: u64) -> u64 {
+        for batch in self.batches.iter().rev() {
+            match newest.checked_sub(batch.count.into()) {
+                Some(rest) => newest = rest,
+                None => return batch.offset + u64::from(batch.count) - newest,
+            }
+        }
+        self.batches[0].offset.saturating_sub(newest)
     }
 }

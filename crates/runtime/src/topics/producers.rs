@@ -231,6 +231,7 @@ mod tests {
                 unanswered,
                 is_oldest,
                 sample,
+                checksum: None,
             },
             newest_timestamp_ms: 0,
             expanded_bytes: 0,

@@ -1,5 +1,7 @@
 //! Kafka clients of the nodes themselves. Each burst is a new idempotent producer, which then
 //! consumes its partition's events and results. Every attempt connects to any node.
+//!
+//! Some producers then use a sequence again: for a part of their events, packed anew, or for others.
 
 use std::io;
 use std::ops::ControlFlow::Continue;
@@ -67,11 +69,7 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
     for events in batches {
         let sequence = ProducerSequence { producer_id, producer_epoch: 0, base_sequence };
         base_sequence += events.len() as i32;
-        let data = PartitionProduceData::default().with_index(partition.index.cast_signed());
-        let data = data.with_records(Some(world(|world| batch_of(world, events, sequence))));
-        let topic = TopicProduceData::default().with_name(topic(partition, ""));
-        let topics = vec![topic.with_partition_data(vec![data])];
-        requests.push(ProduceRequest::default().with_acks(-1).with_topic_data(topics));
+        requests.push(request_for(partition, world(|world| batch_of(world, events, sequence))));
     }
     let (mut acknowledged, mut end) = (0, 0);
     while acknowledged < batches.len() {
@@ -99,7 +97,46 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
             (acknowledged, end) = (acknowledged + 1, first + events.len() as u64);
         }
     }
+    if world(|world| world.dice.one_in(3)) {
+        use_sequence_again(partition, producer_id, batches[0]).await;
+    }
     end
+}
+
+/// Sends the last of the acknowledged `first_batch`'s events alone, and another under its sequence.
+async fn use_sequence_again(partition: Partition, producer_id: i64, first_batch: &[usize]) {
+    use ResponseError::{NotLeaderOrFollower, RequestTimedOut, UnknownTopicOrPartition};
+    let place = first_batch.len() - 1;
+    let sequence = ProducerSequence { producer_id, producer_epoch: 0, base_sequence: place as i32 };
+    let retry = world(|world| batch_of(world, &first_batch[place..], sequence));
+    let mut writer = BatchWriter::default();
+    writer.push(None, Some(b"impostor"), &[]);
+    let impostor = writer.finish_at(0, Some(sequence), Compression::None);
+    let requests = [impostor, retry].map(|batch| request_for(partition, batch));
+    let pass = [NotLeaderOrFollower, RequestTimedOut, UnknownTopicOrPartition];
+    loop {
+        let answers = ask(7, &requests).await;
+        let mut answers = answers.iter().map(|answer| &answer.responses[0].partition_responses[0]);
+        if answers.next().is_some_and(|answer| is_success(answer.error_code, &pass)) {
+            let evidence = "another event was acknowledged under a taken sequence".to_owned();
+            world(|world| world.fail(Promise::Durable, evidence));
+        }
+        if let Some(answer) = answers.next().filter(|answer| is_success(answer.error_code, &pass)) {
+            return world(|world| {
+                world.note("sequences used again");
+                let offset = answer.base_offset.cast_unsigned();
+                let verdict = world.history.numbered(&first_batch[place..], offset);
+                world.expect(verdict);
+            });
+        }
+    }
+}
+
+fn request_for(partition: Partition, batch: Bytes) -> ProduceRequest {
+    let data = PartitionProduceData::default().with_index(partition.index.cast_signed());
+    let topic = TopicProduceData::default().with_name(topic(partition, ""));
+    let topics = vec![topic.with_partition_data(vec![data.with_records(Some(batch))])];
+    ProduceRequest::default().with_acks(-1).with_topic_data(topics)
 }
 
 fn batch_of(world: &mut World, events: &[usize], sequence: ProducerSequence) -> Bytes {

@@ -1,5 +1,6 @@
 //! Native topics: idempotent producers, and all that a consumer of any node could ever see.
 //!
+//! Now and then a producer sends other records under the sequence of an acknowledged batch, as KafkaJS can.
 //! A verdict or a record counts from the moment a replica gives it out, and may never change.
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use ledgerline_protocol::topics::{
     self, PartitionId, Produced, ProducerId, Sequences, Stamp, TopicBatch,
 };
 use ledgerline_protocol::{Epoch, LaneState, Partition, Results, Ticket};
-use ledgerline_record_batch::{BatchWriter, Compression};
+use ledgerline_record_batch::{BatchWriter, Batches, Compression};
 
 use super::process::ProcessId;
 use super::{World, value_of};
@@ -22,6 +23,8 @@ use crate::verdict::{Verdict, broken, check};
 
 /// As many batches as stock clients leave unanswered.
 const IN_FLIGHT: usize = 5;
+/// One batch in so many has its sequence used again.
+const REUSE_EVERY: usize = 7;
 /// A producer that has had no answer for this long connects to any node again.
 const PATIENCE: Duration = millis(350);
 
@@ -62,7 +65,8 @@ struct Sent {
     process: ProcessId,
     producer: ProducerName,
     connection: u64,
-    batch: usize,
+    /// `None` if it has other records under a sequence that is taken.
+    batch: Option<usize>,
 }
 
 /// What all replicas' parts must agree on.
@@ -116,6 +120,18 @@ fn ends_in(lanes: &[LaneState]) -> impl Iterator<Item = (PartitionId, u64)> {
     counts.flat_map(|(partition, count)| PartitionId::all_of(partition).map(move |id| (id, count)))
 }
 
+fn checksum_of(batch: &[u8]) -> Option<u32> {
+    Batches::new(batch).next()?.ok()?.checksum()
+}
+
+/// A batch with the same sequence numbers, and records that are no events.
+fn impostor_of(stamp: Stamp) -> (Stamp, Bytes) {
+    let mut writer = BatchWriter::default();
+    (0..stamp.count).for_each(|_| writer.push(None, Some(b"impostor"), &[]));
+    let bytes = writer.finish_at(0, None, Compression::None);
+    (Stamp { checksum: checksum_of(&bytes), ..stamp }, bytes)
+}
+
 impl World<'_> {
     /// Gives an event to one of the partition's producers.
     pub(super) fn produce_to_ledger(&mut self, partition: Partition, content: Content) {
@@ -141,6 +157,8 @@ impl World<'_> {
             let value = value_of(&self.history.event(id).content);
             writer.push(Some(&id.to_le_bytes()), value.as_deref(), &[]);
         }
+        let bytes =
+            writer.finish_at(0, None, self.dice.pick(&[Compression::None, Compression::Lz4]));
         let stamp = Stamp {
             producer: ProducerId { birth: Epoch(0), serial: name.1 },
             producer_epoch: 0,
@@ -149,9 +167,8 @@ impl World<'_> {
             unanswered: 0,
             is_oldest: false,
             sample: None,
+            checksum: checksum_of(&bytes),
         };
-        let bytes =
-            writer.finish_at(0, None, self.dice.pick(&[Compression::None, Compression::Lz4]));
         producer.batches.push((stamp, bytes.clone()));
         let was_watched = std::mem::replace(&mut producer.is_watched, true);
         self.topics.events_in.insert(bytes, events);
@@ -191,10 +208,14 @@ impl World<'_> {
                 return Ok(());
             }
             let end = producer.batches.len().min(producer.in_flight.start + IN_FLIGHT);
-            for batch in std::mem::replace(&mut producer.in_flight.end, end)..end {
+            let due = std::mem::replace(&mut producer.in_flight.end, end)..end;
+            let taken = producer.in_flight.start.checked_sub(1);
+            let reused = taken.filter(|last| last % REUSE_EVERY == 0 && !due.is_empty());
+            let reused = reused.map(|last| (None, impostor_of(producer.batches[last].0)));
+            let due = due.map(|batch| (Some(batch), producer.batches[batch].clone()));
+            for (batch, (stamp, bytes)) in due.chain(reused) {
                 *tickets_made += 1;
                 tickets.insert(*tickets_made, Sent { process, producer: name, connection, batch });
-                let (stamp, bytes) = producer.batches[batch].clone();
                 copies.push(Produced {
                     ticket: Ticket { node, number: *tickets_made },
                     attempt: 0,
@@ -220,11 +241,17 @@ impl World<'_> {
         let Some(sent) = self.topics.tickets.remove(&number).filter(|it| it.process == id) else {
             broken!(Conduct, "ticket {number} got a second verdict, or one at another process");
         };
+        let Some(batch) = sent.batch else {
+            let is_refused = matches!(verdict, None | Some(topics::Verdict::Overlaps(_)));
+            check!(is_refused, Durable, "other records under a taken sequence got {verdict:?}");
+            self.coverage.note("sequences used again");
+            return Ok(());
+        };
         let producer = self.topics.producers.entry(sent.producer).or_default();
         let is_connected = producer.connections == sent.connection;
         let first = match verdict {
             Some(topics::Verdict::Taken(first)) => first,
-            Some(topics::Verdict::Repeat(Some(first))) => {
+            Some(topics::Verdict::Repeat(first)) => {
                 self.coverage.note("produced batches repeated");
                 first
             }
@@ -232,7 +259,7 @@ impl World<'_> {
                 (producer.process, producer.connections) = (None, sent.connection + 1);
                 return Ok(());
             }
-            None | Some(topics::Verdict::Repeat(None) | topics::Verdict::Gap) if !is_connected => {
+            None | Some(topics::Verdict::Overlaps(_) | topics::Verdict::Gap) if !is_connected => {
                 return Ok(());
             }
             _ => broken!(
@@ -241,11 +268,11 @@ impl World<'_> {
                 sent.producer
             ),
         };
-        let events = &self.topics.events_in[&producer.batches[sent.batch].1];
+        let events = &self.topics.events_in[&producer.batches[batch].1];
         self.history.numbered(events, first)?;
         if is_connected {
             self.coverage.note("produced batches acknowledged");
-            producer.acknowledged.push(sent.batch);
+            producer.acknowledged.push(batch);
             while producer.acknowledged.extract_if(.., |it| *it == producer.in_flight.start).count()
                 > 0
             {

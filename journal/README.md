@@ -14,6 +14,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
+- [starting-over-is-a-restore](starting-over-is-a-restore.md): a new ledger continues a checkpoint or loads bare tables, and the user names which.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
 - [weakened-promises](weakened-promises.md): the exceptions, contradictions and dropped promises of 0.2.0, and what came of each.
 - What came of each lead without a script: [backups](leads/backups.md), [clients](leads/clients.md), [values](leads/values.md), [deploys](leads/deploys.md) and [loosened checks](leads/checks.md).
@@ -179,7 +180,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [one-memory-budget](one-memory-budget.md): keeping oversized batches within the memory budget.
 - [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
 - [running-time](running-time.md): ageing records by running time.
-- [second-copies](second-copies.md): the checkpoint store keeps a second copy of what cannot be made again.
+- [second-copies](second-copies.md): stores and backups keep a second copy of every decision.
 - [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.
 - [what-cannot-be-told-apart](what-cannot-be-told-apart.md): wrong answers whose two cases cannot be told apart.
 

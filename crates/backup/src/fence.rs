@@ -49,7 +49,7 @@ pub struct Replaced {
 impl Replaced {
     /// That of the ledger in `store`, whose backup at `url` is fenced, and has its `report` at that path.
     pub fn new(store: &CheckpointStore, url: &str, report: &str) -> Replaced {
-        Replaced { url: url.into(), report: store.files().locate(report) }
+        Replaced { url: url.into(), report: store.files().locate_both(report) }
     }
 
     /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that

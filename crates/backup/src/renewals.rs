@@ -40,7 +40,7 @@ impl Backup {
 
     /// The number of the last renewal that the ledger has had from this backup, or 0.
     async fn last_renewal(&self, store: &CheckpointStore) -> Result<u64> {
-        let renewal = match store.files().find::<LastRenewal>(RENEWAL).await {
+        let renewal = match store.files().once().find::<LastRenewal>(RENEWAL).await {
             Err(error) if error.is_damage() => None,
             found => found?,
         };

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline::embedded::{EmbeddedLedger, Options};
+use ledgerline::embedded::{EmbeddedLedger, Options, StartingPoint};
 use ledgerline::reconfiguration::{Activation, activate_version};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Timers, Transaction};
 use ledgerline_backup::{Backup, Keep, Moment, Settings};
@@ -99,9 +99,16 @@ async fn run<T>(
     work: impl AsyncFnOnce(&Config) -> T,
 ) -> Result<T, String> {
     let (dir, listen) = (site.join(name), Some("127.0.0.1:0".into()));
-    let options = Options { dir, listen, memory_mib: Some(1024), ..Options::default() };
-    let backup = moment.map(|moment| (backup_in(site), moment));
-    let ledger = EmbeddedLedger::open_or_restore(Arc::new(application), &options, backup).await;
+    let options = Options {
+        dir,
+        listen,
+        memory_mib: Some(1024),
+        accept_missing_events: true,
+        ..Options::default()
+    };
+    let from = moment.map(|moment| StartingPoint::Backup(backup_in(site).into(), moment));
+    let ledger =
+        EmbeddedLedger::open_from(Arc::new(application), &options, from.unwrap_or_default()).await;
     let ledger = ledger.map_err(|error| format!("{error:#}"))?;
     let (config, mut done) = (ledger.config().clone(), None);
     ledger.run(Box::pin(async { done = Some(work(&config).await) })).await.unwrap();
@@ -125,10 +132,12 @@ async fn back_up(
     };
     follow(config, &location, settings, until_done).await.unwrap();
     // With only the first checkpoint, every restore replays all of the log.
-    let mut points =
-        Vec::from_iter(site.join("backup/points").read_dir().unwrap().map(|it| it.unwrap().path()));
-    points.sort();
-    points[1..].iter().for_each(|point| std::fs::remove_file(point).unwrap());
+    for folder in ["backup/copies/points", "backup/points"] {
+        let points = site.join(folder).read_dir().unwrap();
+        let mut points = Vec::from_iter(points.map(|point| point.unwrap().path()));
+        points.sort();
+        points[1..].iter().for_each(|point| std::fs::remove_file(point).unwrap());
+    }
     epochs
 }
 
@@ -229,7 +238,14 @@ async fn a_ledger_that_starts_from_an_export_keeps_its_version() {
     run((site, "old"), version::<1>(1, None), None, history).await.unwrap();
 
     let (dir, listen, from) = (site.join("new"), Some("127.0.0.1:0".into()), Some(out));
-    let options = Options { dir, listen, from, memory_mib: Some(1024), ..Options::default() };
+    let options = Options {
+        dir,
+        listen,
+        from,
+        tables_only: true,
+        memory_mib: Some(1024),
+        ..Options::default()
+    };
     drop(EmbeddedLedger::open(both_versions().into(), &options).await.unwrap());
     let add_one = async |config: &Config| add(config, r#"{"amount":1}"#).await.0;
     assert_eq!(run((site, "new"), both_versions(), None, add_one).await, Ok(4));

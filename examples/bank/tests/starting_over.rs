@@ -113,8 +113,12 @@ fn a_ledger_started_over_from_an_export_or_a_store_applies_every_event_once() {
     let source = || bank.admin.inner().fetch_metadata(Some(SOURCE), PATIENCE).unwrap();
     while source().topics()[0].partitions().len() < 5 {}
     bank.pay(4, 7);
-    bank.refuses("--from export", "`--start export` applies those that the starting tables lack");
-    bank.starts("--from export --start export");
+    bank.refuses("--from export --start export", "--from-store");
+    bank.refuses(
+        "--from-store old-store",
+        "`--start export` applies those that the starting tables lack",
+    );
+    bank.starts("--from-store old-store --start export");
     assert_eq!(bank.settled_balances(&[0, 4]), ["0,988", "1,5", "5,7"]);
 
     bank.abandon();
@@ -125,8 +129,8 @@ fn a_ledger_started_over_from_an_export_or_a_store_applies_every_event_once() {
     assert_eq!(bank.settled_balances(&[0, 4]), ["0,987", "1,6", "5,7"]);
 
     bank.abandon();
-    bank.refuses("--from export --start earliest", "a second time");
-    bank.starts("--from export --start latest");
+    bank.refuses("--from export --tables-only --start earliest", "a second time");
+    bank.starts("--from export --tables-only --start latest");
     bank.pay(1, 1);
     assert_eq!(bank.settled_balances(&[0, 1, 4]), ["0,996", "1,3", "2,1"]);
 }
@@ -139,19 +143,19 @@ fn an_exports_positions_are_refused_if_their_records_or_their_topic_are_gone() {
     let mut before = TopicPartitionList::new();
     before.add_partition_offset(SOURCE, 0, Offset::Offset(5)).unwrap();
     block_on(bank.admin.delete_records(&before, &AdminOptions::new())).unwrap();
-    bank.refuses("--from export --start export", "offsets 4..5 of");
-    bank.starts("--from export --start export-skipping-lost");
+    bank.refuses("--from export --tables-only --start export", "offsets 4..5 of");
+    bank.starts("--from export --tables-only --start export-skipping-lost");
     assert_eq!(bank.settled_balances(&[0]), ["0,996", "1,4"]);
 
     bank.abandon();
     bank.delete_topic(SOURCE);
-    bank.refuses("--from export --start export", "deleted and recreated");
+    bank.refuses("--from export --tables-only --start export", "deleted and recreated");
     let source = NewTopic::new(SOURCE, 1, TopicReplication::Fixed(1));
     let source = source.set("flush.messages", "1").set("retention.ms", "-1");
     let created = block_on(bank.admin.create_topics([&source], &AdminOptions::new()));
     created.unwrap().remove(0).expect("the refused `init` has not created it");
     bank.pay(0, 10);
-    bank.refuses("--from export --start export", "deleted and recreated");
-    bank.starts("--from export --start export-skipping-lost");
+    bank.refuses("--from export --tables-only --start export", "deleted and recreated");
+    bank.starts("--from export --tables-only --start export-skipping-lost");
     assert_eq!(bank.settled_balances(&[0]), ["0,987", "1,13"]);
 }

@@ -163,7 +163,7 @@ impl Lease {
 }
 
 async fn last_renewal(files: &Files) -> Result<Option<Renewal>, CheckpointStoreError> {
-    match files.find(RENEWAL).await {
+    match files.once().find(RENEWAL).await {
         Err(error) if error.is_damage() => Ok(None),
         renewal => renewal,
     }
@@ -325,7 +325,7 @@ async fn renew(
     let number = number.ok_or_else(|| NotTheGrantor(backup.url().into()))?;
     let are_all_bound = requests.len() == answers.len();
     let renewal = Renewal { terms: terms.clone(), requests, number };
-    store.files().put(RENEWAL, Files::encode(&renewal)).await?;
+    store.files().once().put(RENEWAL, Files::encode(&renewal)).await?;
     if !*is_recorded && are_all_bound {
         store.note_lease().await?;
         backup.record_lease(Duration::from_secs(terms.seconds)).await?;

@@ -48,7 +48,10 @@ fn a_cluster_that_is_resized_and_destroyed_under_load_goes_on_in_other_layouts()
     let last = *site.spans("backup")[0].end();
 
     let shape = "--brokers 0 --no-s3 --shards 2 --replicas 1 --lanes 3 --log-servers 1";
-    let said = site.up("new", &format!("{shape} --from-backup backup {SMALL} {KEYS_STAY}"));
+    let said = site.up(
+        "new",
+        &format!("{shape} --from-backup backup --accept-missing-events {SMALL} {KEYS_STAY}"),
+    );
     assert_holds(&said, &format!("as of epoch {last},"));
     site.refuses("backup follow --config new/ledgerline.toml --to backup", "of another ledger");
     let follower = site.follow("new", "second-backup");
@@ -60,7 +63,7 @@ fn a_cluster_that_is_resized_and_destroyed_under_load_goes_on_in_other_layouts()
     site.destroy("new");
     random_epochs_equal_the_serial_run(&site, &traffic, &mut dice);
 
-    let _third = site.serve("third", "--from-backup second-backup");
+    let _third = site.serve("third", "--from-backup second-backup --accept-missing-events");
     goes_on(&site, &traffic, "third", *site.spans("second-backup")[0].end());
 }
 
@@ -79,7 +82,7 @@ fn an_embedded_ledger_that_is_destroyed_under_load_goes_on_as_a_cluster() {
         drop((follower, ledger));
         fs::remove_dir_all(site.path("old")).unwrap();
     });
-    site.up("new", &format!("--brokers 0 --no-s3 --log-servers 1 --from-backup backup {SMALL}"));
+    site.up("new", &format!("--brokers 0 --no-s3 --log-servers 1 --from-backup backup --accept-missing-events {SMALL}"));
     goes_on(&site, &traffic, "new", *site.spans("backup")[0].end());
     random_epochs_equal_the_serial_run(&site, &traffic, &mut dice);
 }
@@ -124,7 +127,10 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
     while !is_created() {
         // Each try begins by deleting files, so it is killed once it has had one more than the last.
         let (leftovers, mut written) = (files_in(&site.path("tmp")), BTreeSet::new());
-        let mut restoring = site.start("new", &Site::serve_words("new", "--from-backup backup"));
+        let mut restoring = site.start(
+            "new",
+            &Site::serve_words("new", "--from-backup backup --accept-missing-events"),
+        );
         while written.len() < goal && !is_created() {
             assert_eq!(restoring.0.try_wait().unwrap(), None, "{}", site.read("new.log"));
             let files = ["new", "tmp"].into_iter().flat_map(|name| files_in(&site.path(name)));
@@ -139,7 +145,7 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
         }
     }
     assert!(kills > 1);
-    drop(site.serve("new", "--from-backup backup"));
+    drop(site.serve("new", "--from-backup backup --accept-missing-events"));
     assert_eq!(files_in(&site.path("backup")), before);
     fs::remove_dir_all(site.path("backup")).unwrap();
     // The backup was not fenced, so this is a copy, which must not pass for the takeover.

@@ -351,9 +351,9 @@ fn an_embedded_ledger_lists_its_lost_events_after_a_power_cut() {
 fn the_folder_of_a_drill_does_not_pass_for_the_ledger_that_takes_over() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
-    drop(site.serve("new", "--from-backup backup"));
+    drop(site.serve("new", "--from-backup backup --accept-missing-events"));
     site.await_epoch("backup", traffic.send(&site.url("old"), 10));
-    drop((site.serve("new", "--from-backup backup"), old));
+    drop((site.serve("new", "--from-backup backup --accept-missing-events"), old));
 
     site.succeeds(&commands::<3>("Failing over")[0]);
     let mut stale = site.start("stale", &Site::serve_words("new", "--from-backup backup"));
@@ -379,7 +379,7 @@ fn only_one_ledger_takes_over_from_a_fenced_backup() {
     let [fence, init, _] = commands("Failing over");
     let init = |name: &str| init.replace("new.toml", &format!("{name}.toml"));
     let last = *site.spans("backup").last().unwrap().end();
-    assert_holds(&site.succeeds(&init("drill")), "It is a copy");
+    assert_holds(&site.succeeds(&(init("drill") + " --accept-missing-events")), "It is a copy");
     assert_holds(&site.succeeds(&fence), &format!("after epoch {last}."));
 
     site.refuses(&init("drill"), "is not empty");
@@ -409,6 +409,7 @@ fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
     let (terms, unmounted) = (terms.unwrap(), site.path("unmounted"));
     let folder = terms.parent().unwrap();
     eventually("the node has read the report", || knows_backup().then_some(()));
+    fs::remove_dir_all(folder.with_file_name("copies/backups")).unwrap();
     fs::rename(folder, &unmounted).unwrap();
     eventually("the node has looked", || (!knows_backup()).then_some(()));
     assert!(is_bound());

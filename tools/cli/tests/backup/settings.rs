@@ -31,7 +31,7 @@ fn records_outlast_an_outdated_file_and_a_restore_and_go_only_on_command() {
 
     let _follower = site.follow("old", "backup");
     site.await_epoch("backup", last);
-    let _new = site.serve("new", "--from-backup backup");
+    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
     let shown = site.succeeds("settings show --config new/ledgerline.toml");
     assert_holds(&shown, "retention_seconds: 31536000\n");
     assert_holds(&shown, "idempotency_window_s: 3600\n");
@@ -128,7 +128,10 @@ fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
     site.succeeds("settings apply --config ledger/ledgerline.toml");
     let show = || site.succeeds("settings show --config ledger/ledgerline.toml");
     let newest = || files_in(&site.path("ledger/checkpoints/configurations")).pop().unwrap();
-    let lose_newest = || std::fs::remove_file(newest()).unwrap();
+    let lose_newest = || {
+        let name = newest().file_name().unwrap().to_str().unwrap().to_owned();
+        site.delete_both("ledger/checkpoints", &format!("configurations/{name}"));
+    };
     std::fs::write(newest(), "garbled").unwrap();
     assert_holds(&show(), "retention_seconds: 31536000\n");
     write_file(&site, "ledger", SHORT);

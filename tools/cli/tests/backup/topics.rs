@@ -83,7 +83,8 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
 
     let words =
         format!("serve --dir new --listen 127.0.0.1:0 --kafka-listen {brokers} --memory-mib 512");
-    let _restored = site.start("new", &format!("{words} --from-backup backup"));
+    let _restored =
+        site.start("new", &format!("{words} --from-backup backup --accept-missing-events"));
     // A ledger that did not know this producer would take only a batch with the sequence 0.
     produce(&producer, 20..25);
     let files = files_in(&site.path("new/checkpoints/data"));
@@ -98,7 +99,7 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
 }
 
 #[test]
-fn a_ledger_that_starts_over_refuses_the_old_producers_and_gives_out_other_ids() {
+fn a_successor_knows_the_old_producers_and_any_other_ledger_refuses_them() {
     let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
     let brokers = |ledger| [site.config(ledger).nodes[0].kafka.clone().unwrap()];
     let new_id = |ledger| {
@@ -128,7 +129,14 @@ fn a_ledger_that_starts_over_refuses_the_old_producers_and_gives_out_other_ids()
     drop(old);
     site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
 
-    for (ledger, flags) in [("successor", "--from export"), ("unrelated", "--from tables")] {
+    let _successor = site.serve("successor", "--from export");
+    let own = new_id("successor");
+    let offsets = [earlier, own, own].map(|id| send_first("successor", id));
+    assert_eq!(offsets, [Some(0), Some(1), Some(1)]);
+
+    for (ledger, flags) in
+        [("loaded", "--from export --tables-only"), ("unrelated", "--from tables")]
+    {
         let _new = site.serve(ledger, flags);
         let own = new_id(ledger);
         assert_eq!([earlier, own, own].map(|id| send_first(ledger, id)), [None, Some(0), Some(0)]);
@@ -152,7 +160,10 @@ fn a_ledger_on_an_outside_kafka_goes_on_with_new_topics_from_a_backup_in_a_bucke
     drop(follower);
     assert_holds(&site.succeeds("backup verify --from backup.toml"), "The backup is whole");
 
-    site.up("new", &format!("{shape} --shards 1 --no-s3 --from-backup backup.toml"));
+    site.up(
+        "new",
+        &format!("{shape} --shards 1 --no-s3 --from-backup backup.toml --accept-missing-events"),
+    );
     produce(&producer(&brokers("new")), 9..11);
     let again = consume(&brokers("new"), RESULTS, 12);
     assert_eq!(again[..10], results);
@@ -193,17 +204,4 @@ fn a_planned_move_to_another_kafka_repeats_no_record_of_an_output() {
         (3..20).all(|number| ids.contains(&format!("t-{number}").into())).then_some(ids)
     });
     assert_eq!(ids.len(), 17, "{ids:?}");
-}
-
-#[test]
-fn a_ledger_does_not_end_while_a_group_has_unread_results() {
-    let site = Site::new();
-    let old = site.serve("old", "--from tables");
-    let brokers = site.config("old").nodes[0].kafka.clone().unwrap();
-    produce(&producer(&brokers), 0..3);
-    consumer(&brokers).commit(&at(RESULTS, Offset::Offset(2)), CommitMode::Sync).unwrap();
-    drop(old);
-    let end = "snapshot export --config old/ledgerline.toml --final";
-    assert_holds(&site.run(end).unwrap_err(), "`readers` has unread records");
-    site.succeeds(&format!("{end} --accept-missing-results"));
 }

@@ -97,10 +97,13 @@ async fn a_ledger_that_starts_over_trims_the_sources_that_the_old_one_trimmed_an
         !said.contains("never trim")
     };
     assert!(trims("first", "init").await);
-    assert!(trims("heir", "init --from ../first/out --start export").await);
-    assert!(trims("next", "init --from-store ../heir/ledgerline.toml --start export").await);
-    assert!(!trims("latest", "init --from ../next/out --start latest").await);
-    assert!(!trims("last", "init --from ../latest/out --start export").await);
+    assert!(trims("heir", "init --tables-only --from ../first/out --start export").await);
+    assert!(
+        trims("next", "init --tables-only --from-store ../heir/ledgerline.toml --start export")
+            .await
+    );
+    assert!(!trims("latest", "init --tables-only --from ../next/out --start latest").await);
+    assert!(!trims("last", "init --tables-only --from ../latest/out --start export").await);
 }
 
 #[test]
@@ -137,9 +140,12 @@ fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_sh
     run(old, "init --from tables").unwrap();
     assert_says(run(old, "checkpoints").unwrap(), "epoch 0, after 0 events");
 
-    let restore = "init --from-store ../old/ledgerline.toml";
+    let restore = "init --tables-only --from-store ../old/ledgerline.toml";
     assert_says(run(new, &format!("{restore} --epoch 7")).unwrap_err(), "name one of: 0");
-    assert_says(run(new, "init --from-store ../old/store").unwrap_err(), "2 locations");
+    assert_says(
+        run(new, "init --tables-only --from-store ../old/store").unwrap_err(),
+        "2 locations",
+    );
     assert_says(run(new, restore).unwrap(), "as of epoch 0");
     let exported = [old, new].map(|dir| {
         assert_says(run(dir, "snapshot export --last-checkpoint --out out").unwrap(), "5216 rows");

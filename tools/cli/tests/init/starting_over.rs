@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use ledgerline_local::sorted_rows;
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,15 +13,12 @@ use crate::twins::wait_until;
 
 const END: &str = "snapshot export --config old.toml --final --out export";
 const INIT: &str = "init --config new.toml --from export";
-const WINDOW_S: u64 = 5;
 
-/// The ledger `old`, its log server and its node, which has run one transfer. Its idempotency
-/// window is short, since `init` waits that out on behalf of the ledger `new`.
+/// The ledger `old`, its log server and its node, which has run one transfer.
 pub fn running_ledger() -> (Site, Running, Running) {
     let site = Site::new();
     site.describe("old", &["old"]);
     site.describe("new", &["new"]);
-    site.edit("old.toml", "[tuning]", &format!("[tuning]\nidempotency_window_s = {WINDOW_S}"));
     site.succeeds("init --config old.toml --from tables");
     let (log, node) = (site.start("old", "log"), site.start("old", "node"));
     site.transfer("first", None);
@@ -36,7 +33,7 @@ fn a_ledger_is_replaced_only_once_it_has_ended_and_then_never_runs_again() {
     let node = site.start("old", "node");
     site.transfer("after-the-backup", None);
     drop(node);
-    site.refuses(INIT, "--final");
+    site.refuses(INIT, "had not ended");
     site.refuses("init --config new.toml --from-store old.toml", "--final");
 
     (0..2).for_each(|_| _ = site.succeeds(END));
@@ -44,8 +41,9 @@ fn a_ledger_is_replaced_only_once_it_has_ended_and_then_never_runs_again() {
     site.refuses("node --config old.toml --name node", "the ledger was ended");
     site.refuses("status --config old.toml", "the ledger was ended");
     site.succeeds(INIT);
-    fs::remove_dir_all(site.path("new")).unwrap();
     site.succeeds("init --config new.toml --from-store old.toml");
+    fs::remove_dir_all(site.path("new")).unwrap();
+    site.refuses("init --config new.toml --from-store old.toml", "has already taken over");
 }
 
 #[test]
@@ -87,20 +85,16 @@ fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
     let (site, log, node) = running_ledger();
     let now_ms = || Some(UNIX_EPOCH.elapsed().unwrap().as_millis());
     let sent_ms = now_ms();
-    assert!(site.transfer("timed", sent_ms).contains("applied"));
+    let retry = || [site.transfer("timed", sent_ms), site.transfer("untimed", None)];
+    let answers = retry();
+    assert!(answers.iter().all(|answer| answer.contains("applied")));
     drop(node);
-    let ending_began = Instant::now();
     site.succeeds(END);
     drop(log);
 
-    // A retry without a time is safe only because it must come within the window.
     site.succeeds(INIT);
-    assert!(ending_began.elapsed() >= Duration::from_secs(WINDOW_S));
-
-    // With this window, no clock says that the retry is late.
-    site.edit("new.toml", "[tuning]", "[tuning]\nidempotency_window_s = 3600");
     let _running = ["log", "node"].map(|process| site.start("new", process));
-    assert!(site.transfer("timed", sent_ms).contains("expired"));
+    assert_eq!(retry(), answers);
     assert!(site.transfer("new", now_ms()).contains("applied"));
 }
 

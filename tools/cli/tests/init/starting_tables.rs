@@ -53,8 +53,12 @@ fn tables_that_come_too_late_are_not_ignored_in_silence() {
     site.refuses("init --config a.toml --from copy", "No tables were loaded");
 
     site.describe("b", &["b"]);
-    (0..2).for_each(|_| _ = site.succeeds("init --config b.toml --from-store a.toml"));
-    site.refuses("init --config b.toml --from-store empty.toml", "No tables were loaded");
+    (0..2)
+        .for_each(|_| _ = site.succeeds("init --config b.toml --from-store a.toml --tables-only"));
+    site.refuses(
+        "init --config b.toml --from-store empty.toml --tables-only",
+        "No tables were loaded",
+    );
 }
 
 #[test]
@@ -64,7 +68,7 @@ fn a_repeated_init_passes_if_its_tables_are_gone_but_not_if_they_cannot_be_read(
         site.describe(name, &[name]);
     }
     let [load, copy] =
-        ["init --config a.toml --from tables", "init --config b.toml --from-store a"];
+        ["init --config a.toml --from tables", "init --config b.toml --from-store a --tables-only"];
     site.succeeds(load);
     site.succeeds(copy);
 
@@ -74,7 +78,7 @@ fn a_repeated_init_passes_if_its_tables_are_gone_but_not_if_they_cannot_be_read(
     site.write("parent/monday/wallets.csv", "id,currency,balance\n");
     site.refuses("init --config a.toml --from parent", "cannot be compared");
     site.write("cut.toml", "[checkpoints]\nurl = ");
-    site.refuses("init --config b.toml --from-store cut.toml", "cannot be compared");
+    site.refuses("init --config b.toml --from-store cut.toml --tables-only", "cannot be compared");
 
     fs::remove_dir_all(site.path("tables")).unwrap();
     site.succeeds(load);
@@ -82,5 +86,5 @@ fn a_repeated_init_passes_if_its_tables_are_gone_but_not_if_they_cannot_be_read(
     site.succeeds(load);
     fs::remove_dir_all(site.path("a")).unwrap();
     site.succeeds(copy);
-    site.succeeds("init --config b.toml --from-store a.toml");
+    site.succeeds("init --config b.toml --from-store a.toml --tables-only");
 }

@@ -27,10 +27,14 @@ A refusal must never strike an ordinary deploy, so whatever is in doubt passes:
 - Digests of another build or version than the checkpoint's are ignored. An earlier release saved none, so an upgrade compares nothing.
 - Both trials use the event's own time and one fixed set of the engine's rules. Of the engine's own rejections only the reason counts.
 - An event is applied only to the rows that it had, and not if it was a repeat. One that looks up other rows counts only by its keys.
+- So does one with a row that lacks a column. The first version refused a changed default that the documents allow, as an existing test showed.
 - A trial gets one second, once in a process, and before the node takes part.
 
 A hotfix takes `version hotfix`, which records the digest of its own executable. The word could have stayed `POST /v1/checkpoints`, and
 then no script would have had to change. But a hook that takes a checkpoint before each stop would have turned the check off for good.
+
+A run of the new tests found no digests saved by a ledger that was stopped a quarter of a second after its start. By reading, its only checkpoint lay
+before its first claim, so such a checkpoint now counts as any build's.
 
 **The cost.** Each sample runs twice, and a node writes one more small file for each checkpoint at which its samples have changed.
 

@@ -69,7 +69,7 @@ fn path(node: &str) -> String {
 }
 
 fn conduct_path(node: &str) -> String {
-    format!("{SAMPLES}/{node}.conduct")
+    format!("{SAMPLES}/{node}.conduct.json")
 }
 
 impl CheckpointStore {

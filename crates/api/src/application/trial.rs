@@ -6,8 +6,8 @@ use std::time::UNIX_EPOCH;
 
 use super::Application;
 use crate::erased::{
-    CalendarTime, Declaration, Effects, EventPayload, LookUps, Metadata, OutcomeFrame, Outcomes,
-    Rows, Status, StreamId,
+    CalendarTime, Declaration, Effects, EventPayload, LedgerTime, LookUps, Metadata, OutcomeFrame,
+    Outcomes, Rows, Status, StreamId, table_of,
 };
 use crate::rules::Rules;
 use crate::unfetched::Unfetched;
@@ -93,6 +93,9 @@ impl Application {
         let known =
             |(key, _)| kept.get(key).copied().filter(|row| row.is_none() || !self.is_outcome(key));
         let rows = Vec::from_iter(declaration.keys().map(known));
+        if kept.iter().any(|(key, row)| row.is_some_and(|row| self.lacks_columns(key, row))) {
+            return Some(conduct);
+        }
         effects.now = now;
         if rows.contains(&None)
             || self.apply_quietly(stream, &declaration, &rows, &mut effects).is_none()
@@ -112,6 +115,15 @@ impl Application {
             note(row.unwrap_or_default());
         }
         Some(conduct)
+    }
+
+    /// Such a row takes defaults, which a build may change once no stored row needs them.
+    fn lacks_columns(&self, key: &[u8], stored: &[u8]) -> bool {
+        let table = self.tables().get(usize::from(table_of(key).0));
+        table.filter(|table| table.may_have_defaults()).is_some_and(|table| {
+            let row = table.live_row(stored, LedgerTime::START);
+            row.and_then(|row| table.stored_width(key, row)) != Some(table.row_columns().len())
+        })
     }
 
     /// `None` if it has looked up what was not kept, so that it may have gone a way that it never would.

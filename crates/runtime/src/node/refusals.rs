@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline_checkpoints::{BuildStart, CheckpointStore, KnownBuilds, patiently};
 use ledgerline_engine::Stop;
-use ledgerline_protocol::{Build, Checkpoint};
+use ledgerline_protocol::{Build, Checkpoint, Claim};
 use tokio::time::timeout;
 
 use super::start::Role;
@@ -22,7 +22,8 @@ impl Node {
         if self.only_replays {
             return Ok(None);
         }
-        let named = checkpoint.lanes[0].claim.build;
+        let claim = checkpoint.lanes[0].claim;
+        let named = claim.build;
         let note = |builds: &mut KnownBuilds| builds.note_start(build, named);
         let builds = patiently(|| store.update_builds(note)).await?;
         let version = role.identity.configuration.version;
@@ -33,7 +34,7 @@ impl Node {
         }
         match builds.refusal_of(start) {
             Some(reason) => Ok(Some(format!("at an earlier start, {reason}"))),
-            None => self.compare_samples(named, role, store).await,
+            None => self.compare_samples((build, claim), role, store).await,
         }
     }
 
@@ -41,23 +42,25 @@ impl Node {
     /// while a build's replicas start again together, so a process does not compare a second time.
     async fn compare_samples(
         &self,
-        named: Build,
+        (own, claim): (Build, Claim),
         Role { identity, id, application, .. }: &Role<'_>,
         store: &CheckpointStore,
     ) -> Result<Option<String>> {
-        let compared = Some((named, application.version()));
+        let compared = Some((claim.build, application.version()));
         if *self.agrees_with.lock() == compared {
             return Ok(None);
         }
         let members = identity.configuration.members.iter();
-        let own = members.filter(|member| member.id.shard == id.shard);
-        let changes = own.map(|member| change_of_logic(application, named, (store, &member.name)));
+        let siblings = members.filter(|member| member.id.shard == id.shard);
+        let changes = siblings
+            .map(|member| change_of_logic(application, (own, claim), (store, &member.name)));
         let change = try_join_all(changes).await?.into_iter().flatten().next();
         *self.agrees_with.lock() = compared.filter(|_| change.is_none());
         Ok(change)
     }
 
     pub(super) async fn note_refusal(&self, stop: &Stop, store: &CheckpointStore) {
+        self.gateway.samples.note_disagreement();
         let start = *self.last_start.lock();
         if let (Stop::Disagrees(reason), Some(start)) = (stop, start) {
             let note = store.update_builds(|builds| builds.note_refusal(start, reason));

@@ -106,7 +106,9 @@ impl Node {
         }
         let mut issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
         issuer.refusal = self.refusal((issuer.build, role), &checkpoint, checkpoint_store).await?;
-        self.gateway.samples.note_running(issuer.build, application.clone());
+        if issuer.refusal.is_none() {
+            self.gateway.samples.note_running(issuer.build, application.clone());
+        }
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
         let (place, histories) = ((checkpoint.epoch, node.shard), issuer.histories.clone());
         let sequences = topics::restore(logs, checkpoint_store, place, histories, topics_bytes);

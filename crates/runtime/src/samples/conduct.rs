@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Conduct, Sample, patiently};
-use ledgerline_protocol::Build;
+use ledgerline_protocol::{Build, Claim};
 use ledgerline_support::STACK_BYTES;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -68,19 +68,20 @@ impl Trials {
     }
 }
 
-/// How this build differs from the `named` one on the samples of one node, if it does.
+/// How this build differs from the one with the `claim` on the samples of one node, if it does.
 pub(crate) async fn change_of_logic(
     application: &Arc<Application>,
-    named: Build,
+    (own, claim): (Build, Claim),
     (store, node): (&CheckpointStore, &str),
 ) -> Result<Option<String>> {
     let version = application.version();
     let saved = patiently(|| store.conduct_of(node)).await?;
-    let Some(Conduct { digests, .. }) =
-        saved.filter(|saved| (saved.build, saved.version) == (named.0, version))
-    else {
-        return Ok(None);
+    let counts = |saved: &Conduct| {
+        let has_answered = saved.build == claim.build.0 || claim.is_first();
+        has_answered && saved.build != own.0 && saved.version == version
     };
+    let Some(Conduct { build, digests, .. }) = saved.filter(counts) else { return Ok(None) };
+    let named = Build(build);
     let mut samples = patiently(|| store.samples_of(node)).await?;
     samples.retain(|sample| usize::from(sample.stream.0) < application.streams().len());
     let own = Trials::default().run(application, samples.clone()).await?;

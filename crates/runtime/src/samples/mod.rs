@@ -281,10 +281,15 @@ impl Samples {
         }
     }
 
-    /// A replica is starting.
+    /// A replica is starting, and its build has not been refused.
     pub(crate) fn note_running(&self, build: Build, application: Arc<Application>) {
         *self.running.lock() = Some((build, application));
         self.save_soon();
+    }
+
+    /// This build has disagreed with the ledger, so its conduct must count for nothing.
+    pub(crate) fn note_disagreement(&self) {
+        *self.running.lock() = None;
     }
 
     /// As [`Self::save`], and with this build's [conduct] once it has made a checkpoint. Until then a
@@ -295,10 +300,12 @@ impl Samples {
         {
             let mut saver = self.saver.lock().await;
             let Some(saver) = saver.as_mut() else { return Ok(()) };
-            if saver.conduct.is_none()
-                && saver.store.newest_manifest().await?.checkpoint.lanes[0].claim.build != build
-            {
-                return Ok(());
+            if saver.conduct.is_none() {
+                // A ledger's first checkpoint may lie before its first claim in the order log.
+                let claim = saver.store.newest_manifest().await?.checkpoint.lanes[0].claim;
+                if claim.build != build && !claim.is_first() {
+                    return Ok(());
+                }
             }
             self.load(saver).await?;
         }

@@ -290,7 +290,7 @@ impl TableSchema {
         key.ok_or_else(|| misfit("key", self))
     }
 
-    fn row_columns(&self) -> &[Column] {
+    pub(crate) fn row_columns(&self) -> &[Column] {
         &self.columns[self.key_column_count..]
     }
 

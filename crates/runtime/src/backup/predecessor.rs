@@ -70,7 +70,7 @@ impl StoredCheckpoint {
                      that backup instead, as docs/how-to/failover.md says. If it is gone for good, \
                      delete {}, and repeat this command",
                     report.url,
-                    self.store.files().locate(&report.path())
+                    self.store.files().locate_both(&report.path())
                 )
             })?);
         }

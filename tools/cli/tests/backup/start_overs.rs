@@ -233,9 +233,9 @@ fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_fi
     let new = Region::new(&site, "new", site.next_ports());
     for origin in ["--from-store old/ledgerline.toml", "--from export"] {
         // The first has answered nobody, so it may give way to another heir.
-        _ = fs::remove_dir_all(site.path("new"));
-        _ = fs::remove_file(site.path("old/checkpoints/heir.json"));
-        _ = fs::remove_file(site.path("old/checkpoints/copies/heir.json"));
+        if fs::remove_dir_all(site.path("new")).is_ok() {
+            site.delete_both("old/checkpoints", "heir.json");
+        }
         let init = format!("init --config new.toml {origin}");
         assert_holds(&site.succeeds(&init), "[change_feed]");
         assert_holds(&site.succeeds(&init), "holds this ledger already");

@@ -31,11 +31,11 @@ fn a_ledger_leaves_its_kafka_with_its_tables_and_the_ids_that_it_has_seen() {
         site.run("status --config old/ledgerline.toml").is_err()
     });
     site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
-    site.succeeds("local down --dir old");
     site.succeeds(&format!(
         "local up --dir ledger --brokers 0 --from export {shape} --port-base {}",
         base + 16
     ));
+    site.succeeds("local down --dir old");
 
     let events = format!("{TRANSFER}\n{}\n", TRANSFER.replace("t-1", "t-2"));
     assert!(site.kcat("-P -t transfers -p 0", &events).0);

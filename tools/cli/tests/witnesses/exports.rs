@@ -50,6 +50,18 @@ fn the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_sti
     let balance = 20 + later.iter().filter(|&&it| it <= epoch).count();
     assert!(balance < 31);
     assert_says(&wallets, &format!("\n2,USD,{balance}\n"));
+    // The export has the replay's checkpoint, and can be moved.
+    let root = cluster.root.path();
+    fs::rename(root.join("salvaged"), root.join("moved")).unwrap();
+    let file = "[checkpoints]\nurl = 'next'\n\
+        [[log_servers]]\nname = 'log'\ndir = 'log'\naddress = 'localhost:1'\nhttp = 'localhost:2'\n\
+        [[nodes]]\nname = 'a'\nshard = 0\ndir = 'a'\nmesh = 'localhost:3'\nhttp = 'localhost:4'";
+    fs::write(root.join("next.toml"), file).unwrap();
+    cluster.succeeds("init --config next.toml --from moved --accept-missing-events");
+    cluster.succeeds("snapshot export --config next.toml --accept-missing-events --out continued");
+    let continued = |file| fs::read_to_string(root.join("continued").join(file)).unwrap();
+    assert_eq!(epoch_of(&continued("snapshot.json")), epoch);
+    assert_says(&continued("wallets.csv"), &format!("\n2,USD,{balance}\n"));
     // Now no receipt in the log counts, and the replay may append none.
     cluster.succeeds(&format!("results accept-changes {CONFIG}"));
     let (same_epoch, wallets) = export("", "without-receipts");

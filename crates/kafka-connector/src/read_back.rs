@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
     Client, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched, OffsetOf, Position,
@@ -13,20 +14,29 @@ use ledgerline_kafka::{
 use ledgerline_protocol::{
     Checkpoint, Epoch, OutputRecord, Partition, Results, ShardId, StreamTopic,
 };
-use ledgerline_support::{HistoryName, OutputPage, PageWanted, RecordNumbers};
+use ledgerline_support::{HistoryName, NextRecord, OutputPage, PageWanted, RecordNumbers};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::KafkaLog;
 use crate::results::Signer;
 
 /// One read passes over this much of what others have written, and goes on for this long after its
-/// wait. It then gives an empty page that ends further on, so that no run of them stops a reader.
+/// wait. It then fails, since an empty page would mean that nothing follows.
 const MOST_FOREIGN_BYTES: usize = 64 << 20;
 const FOREIGN_PATIENCE: Duration = Duration::from_secs(3);
+const MOST_UNFINISHED_READS: usize = 4096;
 
-/// For each partition of an output, its topic's name in the first history, and whether this shard
-/// publishes it.
-pub(crate) struct Outputs(BTreeMap<Partition, (HistoryName, bool)>);
+/// How far each such read got, by its partition and first offset. Its retry goes on from there, so no
+/// run of foreign records stops a reader.
+type UnfinishedReads = Arc<Mutex<BTreeMap<(Partition, u64), Position>>>;
+
+pub(crate) struct Outputs {
+    /// For each partition of an output, its topic's name in the first history, and whether this shard
+    /// publishes it.
+    partitions: BTreeMap<Partition, (HistoryName, bool)>,
+    unfinished: UnfinishedReads,
+}
 
 impl Outputs {
     pub fn new(identity: &Identity, shard: ShardId, checkpoint: &Checkpoint) -> Outputs {
@@ -37,7 +47,7 @@ impl Outputs {
             (partition, (name, layout.sequencer_of(layout.lane_of(partition)) == shard))
         };
         let partitions = layout.outputs.iter().flat_map(|output| output.all_partitions());
-        Outputs(partitions.map(describe).collect())
+        Outputs { partitions: partitions.map(describe).collect(), unfinished: Arc::default() }
     }
 }
 
@@ -48,29 +58,33 @@ impl KafkaLog {
         &self,
         wanted: PageWanted,
     ) -> impl Future<Output = Result<OutputPage>> + use<> {
-        let known = self.outputs.0.get(&wanted.partition).map(|&(history, is_ours)| {
+        let known = self.outputs.partitions.get(&wanted.partition).map(|&(history, is_ours)| {
             let name = self.topics.names.of(StreamTopic::for_results_of(wanted.partition));
             let partition = TopicPartition::new(name, wanted.partition.index as i32);
             ((partition, self.topics.id(name)), history, is_ours)
         });
         let (client, signer) = (self.client.clone(), self.signer);
+        let unfinished = self.outputs.unfinished.clone();
         let final_offset = self.publishing.final_offset(wanted.partition);
         async move {
             let (topic, name, is_ours) = known.context("the ledger is changing its outputs")?;
             if wanted.history.is_some_and(|known| known.topic != name.topic) {
                 return Ok(OutputPage::OtherTopic);
             }
-            let offset = async |which| anyhow::Ok(client.offset(&topic.0, which).await? as u64);
+            let reading = Reading { client, topic, signer, name, unfinished };
+            let offset = async |which| {
+                anyhow::Ok(reading.client.offset(&reading.topic.0, which).await? as u64)
+            };
             let from = match wanted.offset {
                 Some(offset) => offset,
                 None => offset(OffsetOf::Start).await?,
             };
-            if let Some(page) = read_page(&client, &topic, (signer, name), from, wanted).await? {
+            if let Some(page) = reading.page(from, wanted).await? {
                 return Ok(page);
             }
             let start = offset(OffsetOf::Start).await?;
             if from < start {
-                return Ok(OutputPage::Gone { start });
+                return reading.page_after_deletion(start, wanted).await;
             }
             // A reader that waited for a new topic to reach its old offset would skip records.
             if wanted.history.is_none() && name.is_of_later_topic() {
@@ -85,44 +99,93 @@ impl KafkaLog {
     }
 }
 
-/// Reads on until it finds records of the ledger, or the end. `None` as for [`fetch`].
-async fn read_page(
-    client: &Client,
-    topic: &(TopicPartition, TopicId),
-    (signer, name): (Signer, HistoryName),
-    from: u64,
-    wanted: PageWanted,
-) -> Result<Option<OutputPage>> {
-    let (wait_until, mut next, mut passed_bytes) = (Instant::now() + wanted.wait, from, 0);
-    loop {
-        let wait = wait_until.saturating_duration_since(Instant::now());
-        let Some(fetched) = fetch(client, topic, next, PageWanted { wait, ..wanted }).await? else {
-            return Ok(None);
-        };
-        let (pieces, mut numbers) = pieces(&fetched, wanted.partition, signer)?;
-        let is_at_end = fetched.next.offset as u64 == next;
-        (next, passed_bytes) = (fetched.next.offset as u64, passed_bytes + fetched.bytes.len());
-        ensure!(
-            !is_at_end || fetched.last_stable_offset >= fetched.high_watermark,
-            "another writer's open transaction hides what follows offset {next}"
-        );
-        let may_go_on =
-            passed_bytes < MOST_FOREIGN_BYTES && Instant::now() < wait_until + FOREIGN_PATIENCE;
-        if pieces.is_empty() && !is_at_end && may_go_on {
-            continue;
-        }
-        if let Some(due) = wanted.number {
-            let found = numbers.0.first().and_then(|&(first, _)| numbers.at(first.max(from)));
-            if found.is_some_and(|found| found != due) {
-                return Ok(Some(OutputPage::Moved));
+/// One read of an output's partition.
+struct Reading {
+    client: Client,
+    topic: (TopicPartition, TopicId),
+    signer: Signer,
+    name: HistoryName,
+    unfinished: UnfinishedReads,
+}
+
+impl Reading {
+    /// Reads on until it finds records of the ledger, or the end. `None` as for [`fetch`].
+    async fn page(&self, from: u64, wanted: PageWanted) -> Result<Option<OutputPage>> {
+        let (wait_until, key) = (Instant::now() + wanted.wait, (wanted.partition, from));
+        let resumed = self.unfinished.lock().remove(&key);
+        let began = resumed.unwrap_or(Position::at(from.try_into()?));
+        let (mut next, mut passed_bytes) = (began, 0);
+        loop {
+            let wait = wait_until.saturating_duration_since(Instant::now());
+            let fetched = fetch(&self.client, &self.topic, next, PageWanted { wait, ..wanted });
+            let Some(fetched) = fetched.await? else {
+                ensure!(resumed.is_none(), "its records have changed during this read; ask again");
+                return Ok(None);
+            };
+            let (pieces, mut numbers) = pieces(&fetched, wanted.partition, self.signer)?;
+            let has_moved = fetched.next.offset != next.offset;
+            next = fetched.next;
+            passed_bytes += fetched.bytes.len();
+            ensure!(
+                has_moved || fetched.last_stable_offset >= fetched.high_watermark,
+                "another writer's open transaction hides what follows offset {}",
+                next.offset
+            );
+            if pieces.is_empty() && has_moved {
+                if passed_bytes < MOST_FOREIGN_BYTES
+                    && Instant::now() < wait_until + FOREIGN_PATIENCE
+                {
+                    continue;
+                } else if next.offset < fetched.high_watermark {
+                    self.note_unfinished(key, next);
+                    bail!(
+                        "other programs wrote all records from offset {from} to {}, and more follow. \
+                         Ask again, and this node reads on from there",
+                        next.offset
+                    );
+                }
             }
-            numbers.0.insert(0, (from, due..due));
-        } else if is_at_end && (wanted.offset.is_none() || wanted.history.is_some()) {
-            // Without a number, a reader would not notice if the ledger's records took these offsets.
-            // One that sends no history never gets a number, and retention would overtake it here.
-            next = from;
+            let mut end = next.offset.cast_unsigned();
+            if let Some(NextRecord::Number(due)) = wanted.next {
+                let found =
+                    numbers.runs.first().and_then(|&(first, _)| numbers.at(first.max(from)));
+                if found.is_some_and(|found| found != due) {
+                    return Ok(Some(OutputPage::Moved));
+                }
+                numbers.runs.insert(0, (from, due..due));
+            } else if !has_moved && (wanted.offset.is_none() || wanted.history.is_some()) {
+                // Without a number, a reader would not notice if the ledger's records took these offsets.
+                // One that sends no history never gets a number, and retention would overtake it here.
+                numbers.foreign_end = (next.offset > began.offset).then_some(end);
+                end = began.offset.cast_unsigned();
+            }
+            let (offsets, name) = (from..end, self.name);
+            return Ok(Some(OutputPage::Records { offsets, pieces, name, numbers }));
         }
-        return Ok(Some(OutputPage::Records { offsets: from..next, pieces, name, numbers }));
+    }
+
+    /// For a reader whose offset retention has passed: the page from the oldest record at `start`, if
+    /// only other programs' records have gone.
+    async fn page_after_deletion(&self, start: u64, wanted: PageWanted) -> Result<OutputPage> {
+        let due = match wanted.next {
+            Some(NextRecord::NotBefore(end)) if start <= end => {
+                return self.page(start, wanted).await?.context("retention is deleting; ask again");
+            }
+            Some(NextRecord::Number(due)) => due,
+            _ => 0,
+        };
+        let proof =
+            PageWanted { next: Some(NextRecord::Number(due)), wait: Duration::ZERO, ..wanted };
+        let has_due = |page: &OutputPage| matches!(page, OutputPage::Records { pieces, .. } if !pieces.is_empty());
+        Ok(self.page(start, proof).await?.filter(has_due).unwrap_or(OutputPage::Gone { start }))
+    }
+
+    fn note_unfinished(&self, key: (Partition, u64), reached: Position) {
+        let mut unfinished = self.unfinished.lock();
+        if unfinished.len() >= MOST_UNFINISHED_READS {
+            unfinished.clear();
+        }
+        unfinished.insert(key, reached);
     }
 }
 
@@ -130,7 +193,7 @@ async fn read_page(
 async fn fetch(
     client: &Client,
     (partition, topic_id): &(TopicPartition, TopicId),
-    offset: u64,
+    from: Position,
     PageWanted { wait, bytes, .. }: PageWanted,
 ) -> Result<Option<Fetched>> {
     let connection = client.connect_to_leader(partition).await?;
@@ -139,7 +202,7 @@ async fn fetch(
         partition: partition.clone(),
         topic_id: *topic_id,
         current_leader_epoch: leader.epoch,
-        from: Position::at(offset.try_into()?),
+        from,
     };
     let limits = FetchLimits { wait, partition_bytes: bytes, total_bytes: bytes };
     match connection.fetch(&[asked], limits).await?.swap_remove(0) {
@@ -175,5 +238,5 @@ fn pieces(
             );
         }
     }
-    Ok((pieces, RecordNumbers(numbers)))
+    Ok((pieces, RecordNumbers { runs: numbers, foreign_end: None }))
 }

@@ -21,7 +21,7 @@ pub use bulletins::{Beat, Bulletins, Notice};
 pub use caught_up::CaughtUp;
 pub use inputs::{Inputs, STACK_BYTES};
 pub use output_pages::{
-    Bookmark, HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted, RecordNumbers,
+    Bookmark, HistoryName, NextRecord, OutputPage, PUBLISHER_HEADERS, PageWanted, RecordNumbers,
 };
 pub use tasks::{Tasks, supervise};
 pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};

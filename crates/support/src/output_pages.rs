@@ -69,22 +69,34 @@ impl TryFrom<String> for HistoryName {
 pub struct Bookmark {
     /// What the page's offsets refer to.
     pub name: HistoryName,
-    /// In an outside Kafka, the offset at which the page ends, and the number of the ledger's next
-    /// record. Records keep their numbers when they are published again, but not always their offsets.
-    pub next: Option<(u64, u64)>,
+    /// In an outside Kafka, the offset at which the page ends, and what is known of the record after it.
+    pub next: Option<(u64, NextRecord)>,
+}
+
+/// What a reader knows of the ledger's next record in an outside Kafka.
+#[derive(Clone, Copy, Debug)]
+pub enum NextRecord {
+    /// Its number. Records keep their numbers when they are published again, but not always their offsets.
+    Number(u64),
+    /// Only that other programs wrote all records up to this offset, so retention may delete those.
+    NotBefore(u64),
 }
 
 impl Bookmark {
-    /// The number of the ledger's first record from `offset` on, if the page ended there.
-    pub fn number_at(self, offset: u64) -> Option<u64> {
-        self.next.filter(|&(end, _)| end == offset).map(|(_, number)| number)
+    /// What is known of the ledger's first record from `offset` on, if the page ended there.
+    pub fn next_at(self, offset: u64) -> Option<NextRecord> {
+        self.next.filter(|&(end, _)| end == offset).map(|(_, next)| next)
     }
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}", self.name)?;
-        self.next.map_or(Ok(()), |(offset, number)| write!(formatter, "-{offset}-{number}"))
+        match self.next {
+            None => Ok(()),
+            Some((offset, NextRecord::Number(number))) => write!(formatter, "-{offset}-{number}"),
+            Some((offset, NextRecord::NotBefore(end))) => write!(formatter, "-{offset}-to-{end}"),
+        }
     }
 }
 
@@ -93,12 +105,17 @@ impl TryFrom<String> for Bookmark {
 
     fn try_from(text: String) -> Result<Bookmark, Self::Error> {
         let parse = || {
-            let parts = Vec::from_iter(text.splitn(5, '-'));
+            let parts = Vec::from_iter(text.splitn(6, '-'));
             let ([ledger, topic, history], rest) = parts.split_first_chunk()?;
             let topic = (u64::from_str_radix(ledger, 16).ok()?, topic.parse().ok()?);
             let next = match rest {
                 [] => None,
-                [offset, number] => Some((offset.parse().ok()?, number.parse().ok()?)),
+                [offset, number] => {
+                    Some((offset.parse().ok()?, NextRecord::Number(number.parse().ok()?)))
+                }
+                [offset, "to", end] => {
+                    Some((offset.parse().ok()?, NextRecord::NotBefore(end.parse().ok()?)))
+                }
                 _ => return None,
             };
             Some(Bookmark { name: HistoryName { topic, history: history.parse().ok()? }, next })
@@ -107,15 +124,25 @@ impl TryFrom<String> for Bookmark {
     }
 }
 
-/// The numbers of a page's records. Each run of consecutive ones comes with its first offset.
+/// The numbers of a page's records.
 #[derive(Debug, Default)]
-pub struct RecordNumbers(pub Vec<(u64, Range<u64>)>);
+pub struct RecordNumbers {
+    /// Each run of consecutive ones, with its first offset.
+    pub runs: Vec<(u64, Range<u64>)>,
+    /// If the page ends in front of other programs' records, where those end.
+    pub foreign_end: Option<u64>,
+}
 
 impl RecordNumbers {
     /// The number of the ledger's first record from `offset` on, unless no run begins by then.
     pub fn at(&self, offset: u64) -> Option<u64> {
-        let (first, numbers) = self.0.iter().rfind(|(first, _)| *first <= offset)?;
+        let (first, numbers) = self.runs.iter().rfind(|(first, _)| *first <= offset)?;
         Some(numbers.end.min(numbers.start.saturating_add(offset - first)))
+    }
+
+    /// What the bookmark of a page that ends at `offset` says.
+    pub fn next_at(&self, offset: u64) -> Option<NextRecord> {
+        self.at(offset).map(NextRecord::Number).or(self.foreign_end.map(NextRecord::NotBefore))
     }
 }
 
@@ -128,8 +155,8 @@ pub struct PageWanted {
     pub offset: Option<u64>,
     /// What that offset refers to, if the reader has said so.
     pub history: Option<HistoryName>,
-    /// The number that the ledger's first record from that offset on must have, if the reader knows it.
-    pub number: Option<u64>,
+    /// What the reader knows of the ledger's first record from that offset on.
+    pub next: Option<NextRecord>,
     /// About how much to read.
     pub bytes: usize,
     /// How long to wait if there is no such record yet.

@@ -67,6 +67,11 @@ const WAVES: [&[Test]; 4] = [
     &[
         ("a_reader_notices_that_kafka_moved_records", Some(1), other_writers::notice_moved_records),
         ("a_reader_passes_over_foreign_records", Some(1), other_writers::pass_over_foreign_records),
+        (
+            "a_reader_that_missed_nothing_gets_no_410",
+            Some(1),
+            other_writers::miss_only_records_of_the_ledger,
+        ),
     ],
     &[
         ("the_sink_keys_may_be_random", None, foreign_keys::follow_under_random_keys),

@@ -4,8 +4,10 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use rdkafka::ClientConfig;
+use rdkafka::admin::{AdminClient, AdminOptions};
+use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use serde_json::{Value, json};
 
 use crate::histories::{PARTITION, notices};
@@ -105,4 +107,50 @@ pub fn pass_over_foreign_records(site: &Site) {
     assert_eq!(site.http.get(url.unwrap()).send().unwrap().status(), 503);
     stranger.abort_transaction(PATIENCE).unwrap();
     eventually("the next record is read", || (page(site, &place).0 == [2]).then_some(()));
+
+    // One read passes over 64 MiB.
+    let (_, place) = page(site, &place);
+    write_foreign(site, 800, 100_000);
+    pay(site, 3, json!({}));
+    let read = |query: &str| {
+        let url = site.url(&format!("/v1/outputs/notices/partitions/{PARTITION}/records?{query}"));
+        let response = site.http.get(url.unwrap()).timeout(PATIENCE).send().unwrap();
+        assert!([200, 503].contains(&response.status().as_u16()));
+        response.error_for_status().ok().map(|page| page.text().unwrap())
+    };
+    let found = eventually("a retry gets past them", || read(&format!("{place}&wait_ms=10000")));
+    assert!(found.contains(r#""value":3,"#), "a record follows, and the page is {found}");
+}
+
+/// As retention would.
+fn delete_before(site: &Site, offset: i64) {
+    let admin: AdminClient<DefaultClientContext> = producer(site).create().unwrap();
+    let mut offsets = TopicPartitionList::new();
+    offsets.add_partition_offset("notices", PARTITION as i32, Offset::Offset(offset)).unwrap();
+    let deleted = futures::executor::block_on(admin.delete_records(&offsets, &AdminOptions::new()));
+    deleted.unwrap().elements()[0].error().unwrap();
+}
+
+pub fn miss_only_records_of_the_ledger(site: &Site) {
+    site.start("--shards 1 --replicas 1 --log-servers 1");
+    write_foreign(site, 1, 10);
+    let (_, before_any) = page(site, "");
+    publish(site, 0..1);
+    let (_, after_first) = page(site, "");
+    write_foreign(site, 1, 10);
+    publish(site, 1..2);
+
+    delete_before(site, 1);
+    assert_eq!([&before_any, "offset=0"].map(|place| page(site, place).0), [[0, 1]; 2]);
+    delete_before(site, 3);
+    assert_eq!(page(site, &after_first).0, [1]);
+    assert_eq!([&before_any, "offset=0"].map(|place| notices(site, place).0), [410; 2]);
+    delete_before(site, 4);
+    assert_eq!(notices(site, &after_first).0, 410);
+
+    // This reader has never had a record, and none follows.
+    write_foreign(site, 1, 10);
+    let (_, newcomer) = page(site, "");
+    delete_before(site, 5);
+    assert!(page(site, &newcomer).0.is_empty());
 }

@@ -142,8 +142,8 @@ pub(super) async fn read_records(
 
     let (offset, bookmark) = (query.offset, query.offset.and(query.history));
     let history = bookmark.map(|bookmark| bookmark.name);
-    let number = bookmark.and_then(|bookmark| bookmark.number_at(offset?));
-    let wanted = PageWanted { partition, offset, history, number, bytes: PAGE_BYTES, wait };
+    let next = bookmark.and_then(|bookmark| bookmark.next_at(offset?));
+    let wanted = PageWanted { partition, offset, history, next, bytes: PAGE_BYTES, wait };
     let find = async |wanted: PageWanted| match api.gateway.read_output(wanted).await? {
         Some(page) => Ok::<_, Error>(Found::Here(page)),
         None => {
@@ -252,7 +252,8 @@ fn write_page(
             ))
         })?;
     }
-    let bookmark = Bookmark { name, next: numbers.at(offsets.end).map(|next| (offsets.end, next)) };
+    let bookmark =
+        Bookmark { name, next: numbers.next_at(offsets.end).map(|next| (offsets.end, next)) };
     json.extend_from_slice(
         format!(r#"],"next_offset":{},"history":"{bookmark}"}}"#, offsets.end).as_bytes(),
     );

@@ -171,6 +171,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 - [backup-as-a-witness](backup-as-a-witness.md): a backup acts only on positive evidence.
 - [deriving-layouts](deriving-layouts.md): one derivation of a layout.
+- [leaping-offsets](leaping-offsets.md): never using an offset again.
 - [ledger-settings](ledger-settings.md): the ledger owns its settings.
 - [limits-of-the-order-log](limits-of-the-order-log.md): which losses and stalls of the order log cannot be fixed.
 - [naming-histories](naming-histories.md): naming histories, so that no reader skips a record.

@@ -187,9 +187,12 @@ class Users:
             for (topic, number), offset in offsets.items():
                 answer = self.ask("GET", f"/v1/outputs/{topic}/partitions/{number}/records?offset={offset}&format=base64")
                 records = answer["records"] if answer else []
-                offsets[topic, number] += len(records)
-                if answer and [it["offset"] for it in records] + [answer["next_offset"]] != list(range(offset, offsets[topic, number] + 1)):
+                ends = [offset] + [record["offset"] + 1 for record in records]
+                gaps = [record["offset"] - end for record, end in zip(records, ends, strict=False) if record["offset"] != end]
+                is_leap = len(gaps) <= len(self.record.restored_after) and all(gap >= 2**32 for gap in gaps)
+                if answer and (not is_leap or answer["next_offset"] != ends[-1]):
                     raise RuntimeError(f"{topic}-{number} does not go on from {offset}: {answer}")
+                offsets[topic, number] = ends[-1]
                 self.record.seen += [Message(now(), topic, number, it["offset"], base64.b64decode(it["key"] or ""), base64.b64decode(it["value"]), None) for it in records]
                 yield bool(records)
 

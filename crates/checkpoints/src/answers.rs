@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_protocol::topics::Histories;
+use ledgerline_protocol::topics::{Histories, Rerun};
 use ledgerline_protocol::{Epoch, Partition, PublishedEnd};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -43,18 +43,21 @@ impl CheckpointStore {
 
     /// The histories of the ledger's own topics.
     pub async fn histories(&self) -> Result<Histories> {
-        let reruns: Vec<(u32, Epoch)> = self.find_list(RERUNS).await?;
+        let reruns: Vec<Rerun> = self.find_list(RERUNS).await?;
         // A loss that an earlier release accepted has no rerun.
         let losses = self.log_losses().await?.accepted as u32;
-        Ok(Histories { current: reruns.iter().map(|it| it.0).fold(losses, u32::max), reruns })
+        Ok(Histories {
+            current: reruns.iter().map(|rerun| rerun.name).fold(losses, u32::max),
+            reruns,
+        })
     }
 
     /// Notes that the epochs after this one may get other results than consumers have read. No node
     /// may run.
     pub async fn begin_history_after(&self, epoch: Epoch) -> Result<()> {
-        let Histories { reruns, .. } =
-            with_next_history(self.histories().await?, epoch, None).await;
-        self.put_list(RERUNS, &reruns).await
+        let mut histories = with_next_history(self.histories().await?, epoch, None).await;
+        histories.leap(&self.newest_manifest().await?.checkpoint, rand::random());
+        self.put_list(RERUNS, &histories.reruns).await
     }
 
     /// What [`CheckpointStore::accept_changed_results`] was last given.

@@ -186,12 +186,14 @@ impl CheckpointStore {
 
     /// As [`Self::create_ledger`], from a checkpoint whose files have been copied here. That begins
     /// configuration 1, which `identity` describes, as its parts were written under other layouts.
-    /// It also begins a history, after those of the `past`.
+    /// It also begins a history, after those of the `past`. Its offsets leap, unless the checkpoint
+    /// `is_last` of its ledger, which has then given out no later ones.
     pub async fn create_restored_ledger(
         &self,
         identity: &Identity,
         mut contents: Contents,
         past: Histories,
+        is_last: bool,
     ) -> Result<()> {
         contents.strike_unneeded_results(&self.files())?;
         let Manifest { tables, expiring, layout, configuration, .. } = contents.manifest.clone();
@@ -209,7 +211,11 @@ impl CheckpointStore {
             checked: None,
         };
         let takes_over = identity.configuration.ancestry.and_then(|past| past.has_taken_over);
-        let histories = with_next_history(past, contents.manifest.epoch(), takes_over).await;
+        let mut histories = with_next_history(past, contents.manifest.epoch(), takes_over).await;
+        // A copy leaps all the same, as another ledger may go on from there too.
+        if !is_last || takes_over != Some(true) {
+            histories.leap(&contents.manifest.checkpoint, rand::random());
+        }
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),

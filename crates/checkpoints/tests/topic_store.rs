@@ -10,7 +10,7 @@ use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::Reader;
-use ledgerline_protocol::topics::{PartitionId, TopicBatch};
+use ledgerline_protocol::topics::{LEAST_LEAP, PartitionId, TopicBatch};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -24,6 +24,10 @@ struct Replica {
     logs: Vec<TopicLog>,
     model: Vec<Vec<TopicBatch>>,
     epoch: u64,
+    /// Whether some batches follow a gap.
+    leaps: bool,
+    /// Where each partition's dropped batches end.
+    starts: Vec<u64>,
     random: StdRng,
 }
 
@@ -36,7 +40,16 @@ impl Replica {
         let log = |index| Catalog::new(PartitionId { topic: 9, index }, 1000 * u64::from(index));
         let logs = (0..3).map(|index| TopicLog::new(shelf.clone(), log(index))).collect();
         let (model, random) = (vec![Vec::new(); 3], StdRng::seed_from_u64(seed));
-        Replica { folder, shelf, logs, model, epoch: 0, random }
+        Replica {
+            folder,
+            shelf,
+            logs,
+            model,
+            epoch: 0,
+            leaps: false,
+            starts: vec![0, 1000, 2000],
+            random,
+        }
     }
 
     /// The last partition is mostly idle. Producers' clocks are off by up to half a minute.
@@ -48,8 +61,9 @@ impl Replica {
                 let mut bytes = vec![0; self.random.random_range(1..most_batch_bytes)];
                 self.random.fill_bytes(&mut bytes);
                 let clock_error_ms = self.random.random_range(-30_000..30_000);
+                let leaps = self.leaps && self.random.random_ratio(1, 3);
                 model.push(TopicBatch {
-                    first: log.extent().end,
+                    first: log.extent().end + u64::from(leaps) * LEAST_LEAP,
                     count: self.random.random_range(1..50),
                     epoch: Epoch(self.epoch),
                     history: self.epoch as u32 / 100,
@@ -85,21 +99,26 @@ impl Replica {
     fn retain(&mut self, retention: TopicRetention, needed: Epoch) -> Epoch {
         let now = (1000 * self.epoch, self.epoch.checked_sub(retention.age.as_secs()).map(Epoch));
         let cut = block_on(self.shelf.find_cut(retention, now, needed)).unwrap();
-        for (log, model) in self.logs.iter_mut().zip(&mut self.model) {
+        for ((log, model), start) in self.logs.iter_mut().zip(&mut self.model).zip(&mut self.starts)
+        {
             let (catalog, _) = log.unsaved(Epoch(0));
             log.adopt(block_on(self.shelf.trim(&catalog, cut)).unwrap());
-            model.retain(|batch| batch.epoch >= cut);
+            let dropped = model.extract_if(.., |batch| batch.epoch < cut);
+            *start = dropped.last().map_or(*start, |batch| batch.end());
         }
         block_on(self.shelf.delete_before(cut)).unwrap();
         cut
     }
 
     fn check(&mut self) {
-        for (log, model) in self.logs.iter().zip(&self.model) {
+        for ((log, model), &start) in self.logs.iter().zip(&self.model).zip(&self.starts) {
             let (extent, mut read) = (log.extent(), Vec::<TopicBatch>::new());
-            assert_eq!(extent.start, model.first().map_or(extent.end, |batch| batch.first));
+            assert_eq!(extent.start, start);
             while let Some(next) = model.get(read.len()) {
-                let offset = self.random.random_range(next.first..next.end());
+                let after = read.last().map_or(start, TopicBatch::end);
+                let anywhere = self.random.random_range(after..next.end());
+                let within = self.random.random_range(next.first..next.end());
+                let offset = [after, anywhere, within][self.random.random_range(0..3)];
                 let most_bytes = 1 << self.random.random_range(0..22);
                 let batches = block_on(log.read(offset, most_bytes)).unwrap();
                 let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
@@ -136,6 +155,20 @@ fn every_offset_and_time_is_found_in_memory_and_through_three_heights_of_index()
         // A checkpoint is saved while later epochs are already in memory.
         (0..3).for_each(|_| replica.run_epoch(300));
         replica.save(replica.epoch - 1);
+        replica.check();
+    }
+}
+
+#[test]
+fn an_offset_in_a_gap_leads_to_the_next_record_and_outlasts_the_records_before_it() {
+    let mut replica = Replica { leaps: true, ..Replica::new(6, 0) };
+    for checkpoints in [1, 15, 40, 3, 3] {
+        replica.run(checkpoints, 300);
+        (0..2).for_each(|_| replica.run_epoch(300));
+        replica.check();
+        replica.save(replica.epoch);
+        replica
+            .retain(TopicRetention { age: Duration::from_secs(30), bytes: u64::MAX }, NEVER_NEEDED);
         replica.check();
     }
 }

@@ -1,7 +1,8 @@
 //! Fetch. Every record that a node holds is final, so both isolation levels read the same.
 //!
 //! On "out of range" a stock consumer jumps to the end. So that is said only of an offset that
-//! retention has dropped, or that the whole ledger confirms it has never reached.
+//! retention has dropped, or that the whole ledger confirms it has never reached. An offset that a
+//! loss took back is in the gap before the current history, and waits for that history's first record.
 //!
 //! Every reader gets its own copy of the records. So a fetch that finds no room for them drops them
 //! before it waits, and reads them again. As room gets short, responses get smaller.
@@ -215,6 +216,7 @@ impl Wanted {
     async fn checked_against_the_end(mut self, broker: &Broker) -> Wanted {
         if let Ok(Target { partition, offset, extent, nearer: None }) = self.target
             && offset > extent.end
+            && offset >= broker.ledger.histories().shift()
             && let deadline = broker.clock.now() + END_PATIENCE
             && let Some(Ok(end)) = broker.clock.before(deadline, broker.ledger.end(partition)).await
             && offset > end

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
-    Extent, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, PartitionId, ProducerId, Stamp,
-    TopicBatch, Verdict,
+    Extent, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, Histories, PartitionId,
+    ProducerId, Stamp, TopicBatch, Verdict,
 };
 
 use crate::Cluster;
@@ -66,7 +66,10 @@ pub trait Ledger: Send + Sync {
     /// shown before this call. Results share their events' offsets, so theirs is their source's.
     fn end(&self, partition: PartitionId) -> Reply<u64>;
 
-    /// The first offset that the partition took in a later history than this, or else its end.
+    /// The ledger's histories.
+    fn histories(&self) -> Histories;
+
+    /// The offset after the last record that the partition took in this history or an earlier one.
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64>;
 
     /// A consumer group, with every write that any node had confirmed before this call, and the epoch

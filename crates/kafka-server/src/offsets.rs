@@ -30,7 +30,7 @@ use crate::{Broker, Cluster};
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// After this a client is told to ask again. It is under every stock client's own timeout.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(8);
 const ASK_AGAIN: ResponseError = ResponseError::LeaderNotAvailable;
 /// A consumer asks where its leader epoch ends whenever a partition moves, which is when the ledger is
 /// slowest. franz-go may give up after 100 ms, and then waits a second. So after this long, it is only
@@ -38,7 +38,7 @@ const ASK_AGAIN: ResponseError = ResponseError::LeaderNotAvailable;
 const CURRENT_EPOCH_PATIENCE: Duration = Duration::from_millis(50);
 const NO_END_YET: u64 = i64::MAX.cast_unsigned();
 /// Enough for a topic's partitions to share one round of the ledger.
-pub(crate) const LOOKUPS_AT_ONCE: usize = 256;
+const LOOKUPS_AT_ONCE: usize = 256;
 /// What a search by time may hold: a block, and one batch of it decompressed.
 const SEARCH_BYTES: usize = 4 << 20;
 

@@ -117,6 +117,9 @@ pub struct LaneState {
     /// Once it serves native topics, the history that that batch was cut in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub topics_history: Option<u32>,
+    /// The [shift](crate::topics::Histories::shift) that that batch was cut with.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub topics_shift: u64,
     /// The same in all lanes, from the ledger's creation on.
     #[serde(default, skip_serializing_if = "EarlierProducers::is_empty")]
     pub earlier_producers: EarlierProducers,
@@ -126,6 +129,10 @@ pub struct LaneState {
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<RetiredLane>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// How far one source partition has been ordered.

@@ -70,6 +70,7 @@ impl Checkpoint {
                 emitted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
                 topics_history: old.iter().filter_map(|it| it.topics_history).max(),
+                topics_shift: old.iter().map(|lane| lane.topics_shift).max().unwrap_or(0),
                 earlier_producers: old
                     .iter()
                     .map(|lane| lane.earlier_producers)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::topics::{PartitionId, TopicBatch};
+use ledgerline_protocol::topics::{PartitionId, TopicBatch, may_follow};
 
 use super::segment::{SegmentName, SegmentWriter, VERSION};
 
@@ -31,6 +31,11 @@ pub(super) struct Link {
 impl Link {
     pub fn range(&self) -> Range<u64> {
         self.position..self.position + self.stored_bytes
+    }
+
+    /// How many blocks it leads to.
+    pub fn blocks(&self) -> f64 {
+        (FAN_OUT as f64).powi(self.height.into())
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -67,7 +72,7 @@ impl Link {
                 checksum: reader.fixed()?,
             })
         })?;
-        let are_joined = links.windows(2).all(|pair| pair[0].end == pair[1].first);
+        let are_joined = links.windows(2).all(|pair| may_follow(pair[0].end, pair[1].first));
         let is_valid = are_joined && links.iter().all(|link| link.first < link.end);
         is_valid.then_some(links).ok_or(Malformed("its links leave a gap"))
     }
@@ -82,7 +87,7 @@ pub(super) fn offset(reader: &mut Reader) -> Result<u64, Malformed> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Catalog {
     partition: PartitionId,
-    /// The oldest offset that is kept. The first link may begin before it.
+    /// The oldest offset that is kept. The first link may begin before it, or after a leap.
     start: u64,
     links: Vec<Link>,
 }
@@ -119,17 +124,24 @@ impl Catalog {
         }
         let partition = PartitionId { topic: reader.number()?, index: reader.number()? };
         let (start, links) = (offset(reader)?, Link::read_all(reader)?);
-        if links.first().is_some_and(|link| !(link.first..link.end).contains(&start)) {
+        if links.first().is_some_and(|link| {
+            start >= link.end || start < link.first && !may_follow(start, link.first)
+        }) {
             return Err(Malformed("its catalog starts outside its first link"));
         }
         Ok(Catalog { partition, start, links })
+    }
+
+    /// About how many blocks it has.
+    pub(super) fn blocks(&self) -> f64 {
+        self.links.iter().map(Link::blocks).sum()
     }
 
     pub(super) fn newest_first(&self) -> Vec<Link> {
         self.links.iter().rev().copied().collect()
     }
 
-    /// This catalog without the offsets before `start`, at which a block begins or the last ends.
+    /// This catalog without the offsets before `start`, at which a block begins or ends.
     pub fn starting_at(&self, start: u64) -> Catalog {
         let links = self.links.iter().filter(|link| link.end > start).copied().collect();
         Catalog { start, links, ..*self }
@@ -137,11 +149,11 @@ impl Catalog {
 
     /// Writes a block, and the indexes that it fills.
     pub(super) fn add(&mut self, block: &[TopicBatch], writer: &mut SegmentWriter) {
-        let mut end = self.offsets().end;
-        for batch in block {
-            assert!(batch.first == end && batch.count > 0, "batches continue their catalog");
-            end = batch.end();
-        }
+        assert!(
+            may_follow(self.offsets().end, block[0].first)
+                && block.iter().all(|batch| batch.count > 0),
+            "batches continue their catalog"
+        );
         self.links.push(writer.write_block(self.partition, block));
         while let Some(last) = self.links.last_chunk::<FAN_OUT>()
             && last.iter().all(|link| link.height == last[0].height)

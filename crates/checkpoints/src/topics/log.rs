@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Extent, TopicBatch};
+use ledgerline_protocol::topics::{Extent, TopicBatch, may_follow};
 
 use super::{Catalog, Shelf, take_within};
 use crate::Result;
@@ -31,7 +31,7 @@ impl TopicLog {
         let saved = self.catalog.offsets();
         Extent {
             start: saved.start,
-            recent: self.recent.front().map_or(saved.end, |batch| batch.first),
+            recent: self.recent.front().map_or(saved.end, |batch| batch.first.min(saved.end)),
             end: self.recent.back().map_or(saved.end, TopicBatch::end),
         }
     }
@@ -45,13 +45,13 @@ impl TopicLog {
     /// that is empty begins anew at a batch without records.
     ///
     /// # Panics
-    /// If the batch would leave a gap, or overlap the end.
+    /// If the batch would leave a gap that is no leap, or overlap the end.
     pub fn append(&mut self, batch: TopicBatch) {
         let Extent { start, end, .. } = self.extent();
         if batch.count == 0 && start == end && batch.first > end {
             self.catalog = Arc::new(Catalog::new(self.catalog.partition(), batch.first));
         } else if batch.end() > end {
-            assert_eq!(batch.first, end, "a partition's batches follow one another");
+            assert!(may_follow(end, batch.first), "a partition's batches follow one another");
             self.recent_bytes += batch.bytes.len();
             self.recent.push_back(batch);
         }
@@ -77,7 +77,7 @@ impl TopicLog {
         self.catalog = Arc::new(catalog);
     }
 
-    /// Forgets the saved records before `start`, at which a block begins. Says whether it had any.
+    /// Forgets the saved records before `start`, at which a block begins or ends. Says whether it had any.
     pub fn drop_before(&mut self, start: u64) -> bool {
         let saved = self.catalog.offsets();
         let has_any = saved.start < start && start <= saved.end;

@@ -34,6 +34,7 @@ use futures::future::join_all;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::TopicBatch;
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 
 use self::cache::Cache;
 pub use self::catalog::Catalog;
@@ -115,7 +116,7 @@ impl Shelf {
         spawn_blocking(save).await
     }
 
-    /// Consecutive batches, from the one that holds `offset`. They take at most `most_bytes`, unless
+    /// Consecutive batches, from the first that ends after `offset`. They take at most `most_bytes`, unless
     /// the first does, and end before any damage. Empty if the catalog does not hold that offset.
     pub async fn read(
         &self,
@@ -161,11 +162,32 @@ impl Shelf {
         Ok(block.iter().find(|batch| batch.newest_timestamp_ms >= timestamp_ms).cloned())
     }
 
+    /// An offset in any block, or under the first damaged index on the way there. Offsets cannot be
+    /// drawn evenly, since nearly all may lie in a gap.
+    async fn any_offset(&self, catalog: &Catalog) -> Result<Option<u64>> {
+        let start = catalog.offsets().start;
+        let mut links = catalog.newest_first();
+        loop {
+            links.retain(|link| link.end > start);
+            let Ok(&link) = links.choose_weighted(&mut rand::rng(), Link::blocks) else {
+                return Ok(None);
+            };
+            let offset = Some(link.first.max(start));
+            if link.height == 0 {
+                return Ok(offset);
+            }
+            match self.index(link).await {
+                Err(error) if error.is_damage() => return Ok(offset),
+                index => links = index?.to_vec(),
+            }
+        }
+    }
+
     /// Walks on to the next block, and enters only links that are wanted.
     async fn next_block(
         &self,
         unvisited: &mut Vec<Link>,
-        is_wanted: impl Fn(&Link) -> bool,
+        mut is_wanted: impl FnMut(&Link) -> bool,
     ) -> Result<Option<Link>> {
         while let Some(link) = unvisited.pop() {
             match link.height {

@@ -10,7 +10,7 @@ use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::Epoch;
 
 use super::segment::SegmentName;
-use super::{Catalog, SPARE_SUFFIX, Shelf};
+use super::{Catalog, Link, SPARE_SUFFIX, Shelf};
 use crate::Result;
 
 /// How much of a shelf is kept. Whichever limit is reached first applies.
@@ -64,12 +64,16 @@ impl Shelf {
         Ok(Epoch(cut).min(needed))
     }
 
-    /// The catalog without the records that were saved before the epoch `cut`.
+    /// The catalog without the records that were saved before the epoch `cut`. It starts where those
+    /// end, so a reader that has had them all is in range, even if a gap follows.
     pub async fn trim(&self, catalog: &Catalog, cut: Epoch) -> Result<Catalog> {
-        let (offsets, mut links) = (catalog.offsets(), catalog.newest_first());
-        let kept =
-            self.next_block(&mut links, |it| it.end > offsets.start && it.segment.epoch >= cut);
-        Ok(catalog.starting_at(kept.await?.map_or(offsets.end, |block| block.first)))
+        let mut start = catalog.offsets().start;
+        let is_kept = |link: &Link| {
+            start = if link.segment.epoch < cut { start.max(link.end) } else { start };
+            link.end > start
+        };
+        self.next_block(&mut catalog.newest_first(), is_kept).await?;
+        Ok(catalog.starting_at(start))
     }
 
     /// Deletes the segments that were saved before the epoch `cut`, and returns their size.

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use ledgerline_engine::TopicsPart;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
-use ledgerline_protocol::{Epoch, Partition, ShardId};
+use ledgerline_protocol::topics::{LEAST_LEAP, PartitionId, Sequences, TopicBatch};
+use ledgerline_protocol::{Epoch, LaneState, Partition, ShardId};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -54,6 +54,9 @@ pub(crate) struct TopicNotes {
     files: BTreeMap<String, Bytes>,
     /// The oldest checkpoint whose records the retention keeps.
     cut: Epoch,
+    /// The segments before this checkpoint have outlived the retention, whatever the calendar of the
+    /// newest checkpoint says.
+    outlived: Epoch,
     /// The segments before this checkpoint are known to be deleted.
     deleted: Epoch,
     /// An offset that cannot be read, and why.
@@ -84,6 +87,20 @@ impl CheckpointStore {
         let mut all = self.read_topics(manifest, shard, |it| it.list(Catalog::read)).await?;
         all.retain(|it| it.partition().partition().is_some_and(|it| manifest.holds(shard, it)));
         Ok(all)
+    }
+
+    /// Where each partition of results or outputs ends in a native topic. After a leap, that is not
+    /// its count of records.
+    pub async fn ends_of_topics(&self, manifest: &Manifest) -> Result<BTreeMap<Partition, u64>> {
+        let counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+        let mut ends = BTreeMap::from_iter(counts);
+        for shard in manifest.layout.all_shards() {
+            let catalogs = self.catalogs_at(manifest, shard).await?;
+            ends.extend(catalogs.iter().filter_map(|catalog| {
+                Some((catalog.partition().partition()?, catalog.offsets().end))
+            }));
+        }
+        Ok(ends)
     }
 
     /// The producers of the source partitions that `shard` has from this checkpoint on.
@@ -124,8 +141,20 @@ impl CheckpointStore {
         let now_ms = self.manifest(newest).await?.topics.first().map_or(0, |file| file.time_ms);
         let aged = self.complete_for(retention.age, newest).await?;
         let cut = shelf.find_cut(retention, (now_ms, aged), newest).await?;
-        self.topic_notes.lock().cut = cut;
+        let mut notes = self.topic_notes.lock();
+        notes.cut = cut;
+        notes.outlived = aged.map_or(cut, |aged| aged.next().max(cut));
         Ok(())
+    }
+
+    /// Whether [`Self::retain_topics`] has found records that only further checkpoints can remove. Those
+    /// bring the calendar's time, apply the cut, and retire the checkpoints that have the records.
+    pub async fn has_overdue_records(&self) -> Result<bool> {
+        let overdue = {
+            let notes = self.topic_notes.lock();
+            notes.deleted..notes.outlived
+        };
+        Ok(!self.segments_of(overdue).await?.is_empty())
     }
 
     /// Durably adds a part's records to the catalogs of the checkpoint before it. A part that was
@@ -232,14 +261,17 @@ impl CheckpointStore {
             let holds = |it: &&Catalog| it.partition() == id && it.offsets().contains(&offset);
             Some((catalogs.iter().find(holds)?, offset))
         });
-        let any = || {
-            let count = |it: &Catalog| it.offsets().end - it.offsets().start;
-            let catalog = catalogs.choose_weighted(&mut rand::rng(), count).ok()?;
-            Some((catalog, rand::random_range(catalog.offsets())))
+        let shelf = self.topics_shelf(0);
+        let any = catalogs.choose_weighted(&mut rand::rng(), Catalog::blocks).ok();
+        let sample = match (known, any) {
+            (None, Some(catalog)) => {
+                shelf.any_offset(catalog).await?.map(|offset| (catalog, offset))
+            }
+            _ => known,
         };
         let mut lost = None;
-        if let Some((catalog, offset)) = known.or_else(any) {
-            match self.topics_shelf(0).read(catalog, offset, 0).await {
+        if let Some((catalog, offset)) = sample {
+            match shelf.read(catalog, offset, 0).await {
                 Err(error) if error.is_damage() => {
                     lost = Some((catalog.partition(), offset, error.to_string()));
                 }
@@ -276,16 +308,21 @@ fn share_out(catalogs: Vec<Catalog>, part: &TopicsPart) -> Vec<Vec<(Catalog, Vec
     let mut all =
         BTreeMap::from_iter(catalogs.into_iter().map(|it| (it.partition(), (it, Vec::new()))));
     let mut bytes = 0;
+    // A partition that has leapt before its first record still begins at 0, where its readers wait.
+    let new =
+        |id, first| (Catalog::new(id, if first < LEAST_LEAP { first } else { 0 }), Vec::new());
     for (id, batch) in part.shown.iter().flat_map(|shown| shown.iter()) {
-        let (_, batches) =
-            all.entry(*id).or_insert_with(|| (Catalog::new(*id, batch.first), Vec::new()));
+        let (_, batches) = all.entry(*id).or_insert_with(|| match batch.count {
+            0 => (Catalog::new(*id, batch.first), Vec::new()),
+            _ => new(*id, batch.first),
+        });
         batches.extend((batch.count > 0).then(|| batch.clone()));
         bytes += batch.bytes.len();
     }
     // A partition may have met producers and taken nothing, and its file must still be found.
     for (&partition, table) in &part.sequences {
         let id = PartitionId::of_events(partition);
-        all.entry(id).or_insert_with(|| (Catalog::new(id, table.next_offset()), Vec::new()));
+        all.entry(id).or_insert_with(|| new(id, table.next_offset()));
     }
     let threads = bytes.div_ceil(BYTES_PER_THREAD).clamp(1, MOST_THREADS);
     let mut shares = vec![Vec::new(); threads];

@@ -57,12 +57,12 @@ impl SegmentName {
     }
 }
 
-/// Cuts consecutive batches into blocks.
+/// Cuts batches into blocks, whose offsets have no gap.
 pub(super) fn blocks(batches: &[TopicBatch]) -> impl Iterator<Item = &[TopicBatch]> {
     let mut bytes = 0;
     batches.chunk_by(move |last, next| {
         bytes += last.bytes.len();
-        let fits = bytes + next.bytes.len() <= BLOCK_BYTES;
+        let fits = bytes + next.bytes.len() <= BLOCK_BYTES && last.end() == next.first;
         bytes = if fits { bytes } else { 0 };
         fits
     })

@@ -258,7 +258,7 @@ fn accepting_changed_results_covers_the_checkpoints_in_doubt_and_ends_only_their
         }
         wait(store.halt_and_dispute("replicas disagree", trusted)).unwrap();
         ledgerline_checkpoints::block_on(store.accept_changed_results(&[])).unwrap();
-        assert_eq!(wait(store.histories()).unwrap().reruns[0].1, trusted);
+        assert_eq!(wait(store.histories()).unwrap().reruns[0].after, trusted);
         assert_eq!(wait(store.check_no_halt_marker()).is_err(), is_log_in_doubt);
     }
 }

@@ -321,7 +321,7 @@ impl Batches {
 impl Stay {
     /// Hands records of its lane and epoch to their topics, on the nodes or in Kafka.
     fn publish(&self, results: &[Results], context: &mut Context) {
-        context.show_results(results, self.state_after.topics_history);
+        context.show_results(results, &self.state_after);
         if context.settings().publishes && !results.is_empty() {
             context.log(LogCommand::Publish { results: results.to_vec(), leading: self.ours });
         }

@@ -155,7 +155,8 @@ impl ProducedIntake {
             }
         }
         let mut taken = Vec::new();
-        let TopicsSection { produced, room, .. } = &*batch.topics.get_or_insert_default();
+        let TopicsSection { produced, room, shift, .. } = &*batch.topics.get_or_insert_default();
+        state.topics_shift = state.topics_shift.max(*shift);
         let limits = room.map(ProducerRoom::limits).unwrap_or_default();
         // The room may be taken up by partitions to which nobody writes any more.
         if matches!(room, Some(ProducerRoom::Short | ProducerRoom::Full)) {
@@ -168,6 +169,11 @@ impl ProducedIntake {
             };
             let (_, table) =
                 self.sequences.entry(copy.partition).or_insert_with(|| (now.epoch, inherited()));
+            if state.topics_shift > 0 && !planted!("events-use-their-offsets-again") {
+                let source = state.sources.iter().find(|source| source.partition == copy.partition);
+                let first = source.map_or(0, |source| source.results) + state.topics_shift;
+                table.leap_to(first, copy.stamp.producer, now.epoch);
+            }
             let verdict = match copy.is_put_off() {
                 true => Verdict::PutOff,
                 false => table.admit_batch((&copy.stamp, &copy.bytes), now, &limits),
@@ -304,9 +310,14 @@ impl Intake for ProducedIntake {
             || !taken.is_empty()
         {
             let produced = taken.iter().map(|it| it.copy.clone()).collect();
-            let history = context.setup.issuer.histories.current;
+            let histories = &context.setup.issuer.histories;
             let room = (!taken.is_empty()).then(|| self.producer_room(context));
-            draft.topics = Some(TopicsSection { history, produced, room });
+            draft.topics = Some(TopicsSection {
+                history: histories.current,
+                shift: histories.shift(),
+                produced,
+                room,
+            });
         }
         self.under_way.push_back(taken);
     }

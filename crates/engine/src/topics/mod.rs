@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
-use ledgerline_protocol::{Epoch, Partition, Results};
+use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results};
 
 use crate::Output;
 use crate::context::Context;
@@ -60,15 +60,21 @@ impl Context {
         }
     }
 
-    /// Shows results that have their receipt. `history` is their lane's, if it serves topics.
-    pub fn show_results(&mut self, results: &[Results], history: Option<u32>) {
-        let (Some(history), Some(&Results { epoch, .. })) = (history, results.first()) else {
+    /// Shows results that have their receipt. `lane` is the state of theirs after that batch.
+    pub fn show_results(&mut self, results: &[Results], lane: &LaneState) {
+        let (Some(history), Some(&Results { epoch, .. })) = (lane.topics_history, results.first())
+        else {
             return;
         };
-        let history = self.setup.issuer.histories.of_results(epoch, history);
+        let histories = &self.setup.issuer.histories;
+        let history = histories.of_results(epoch, history);
+        let shift_of_outputs = histories.shift_of_outputs(epoch, lane.topics_shift);
         let newest_timestamp_ms = self.trace(epoch).calendar.0.cast_signed();
         let batch = |it @ &Results { first, count, .. }: &Results| {
             let bytes = Bytes::clone(&it.records.open());
+            // A result stays at its event's offset even if it runs again in a later history.
+            let has_event = it.partition.output == OutputKind::Results;
+            let first = first + if has_event { lane.topics_shift } else { shift_of_outputs };
             let batch = TopicBatch { first, count, epoch, history, newest_timestamp_ms, bytes };
             Some((PartitionId::of_output(it.partition)?, batch))
         };

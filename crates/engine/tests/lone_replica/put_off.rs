@@ -83,6 +83,7 @@ fn a_replica_that_has_the_schema_takes_the_lane_from_one_that_puts_batches_off()
         let header = Header { epoch: epoch.next(), follows, ..Header::default() };
         let topics = ledgerline_protocol::topics::TopicsSection {
             history: 0,
+            shift: 0,
             produced: vec![copy],
             room: None,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
@@ -21,7 +21,6 @@ use super::member::{Commit, OVERTAKEN, Request};
 use super::membership::caller;
 use crate::connection::Asker;
 use crate::metadata::Software;
-use crate::offsets::{LOOKUPS_AT_ONCE, PATIENCE};
 use crate::wire::{code, text};
 use crate::{Broker, Close};
 
@@ -85,7 +84,7 @@ pub(crate) async fn fetch_offsets(
             .map_err(|_| ResponseError::CoordinatorLoadInProgress),
         Err(error) => Err(error),
     };
-    let (mut error, mut offsets) = (code(&record), record.unwrap_or_default().1.offsets);
+    let (error, mut offsets) = (code(&record), record.unwrap_or_default().1.offsets);
     let (cluster, mut asked) = (ledger.cluster(), BTreeMap::<TopicName, BTreeSet<i32>>::new());
     match request.topics {
         Some(topics) => topics
@@ -103,15 +102,7 @@ pub(crate) async fn fetch_offsets(
         }
     }
     if asker.software == Software::Librdkafka {
-        let mut wanted = BTreeSet::new();
-        for (name, indexes) in &asked {
-            let known = indexes.iter().flat_map(|&index| grant.partition(&cluster, name, index));
-            wanted.extend(known.map(|(_, partition)| partition));
-        }
-        offsets.retain(|partition, _| wanted.contains(partition));
-        if let Err(unknown) = cap_at_ends_of_histories(&asker.broker, &mut offsets).await {
-            error = unknown.code();
-        }
+        rewind_foreign_commits(&asker.broker, &mut offsets);
     }
     let answer = |name: &TopicName, index: i32| {
         let answer = OffsetFetchResponsePartition::default()
@@ -135,32 +126,19 @@ pub(crate) async fn fetch_offsets(
     OffsetFetchResponse::default().with_error_code(error).with_topics(topics.collect())
 }
 
-/// Moves each commit back to where its history ended, if this node holds its partition. librdkafka
-/// does not check a commit's leader epoch, so it would skip the records that have reused those offsets.
-async fn cap_at_ends_of_histories(
-    broker: &Broker,
-    offsets: &mut BTreeMap<PartitionId, Committed>,
-) -> Result<(), ResponseError> {
-    let (ledger, deadline) = (&broker.ledger, broker.clock.now() + PATIENCE);
-    let current = ledger.cluster().history;
-    let earlier = offsets.iter().filter_map(|(&partition, committed)| {
-        let history = u32::try_from(committed.leader_epoch).ok().filter(|&name| name < current)?;
-        let is_within_reach = committed.offset > ledger.extent(partition)?.start.cast_signed();
-        is_within_reach.then_some((partition, history))
-    });
-    let look_up = |(partition, history)| {
-        ledger.end_of_history(partition, history).map(move |end| (partition, end))
-    };
-    let mut ends = stream::iter(Vec::from_iter(earlier)).map(look_up).buffered(LOOKUPS_AT_ONCE);
-    let ask_again = ResponseError::CoordinatorLoadInProgress;
-    while let Some((partition, end)) =
-        broker.clock.before(deadline, ends.next()).await.ok_or(ask_again)?
-    {
-        let end = end.or(Err(ask_again))?.cast_signed();
-        // Programs commit what they were told with a later offset, which must then count as current.
-        offsets.entry(partition).and_modify(|commit| {
-            (commit.offset, commit.leader_epoch) = (commit.offset.min(end), current.cast_signed());
-        });
+/// Moves a commit to its partition's start, if it is of another restore of this ledger's past. Nothing
+/// says where the two parted. Other clients learn that by checking the leader epoch, and librdkafka
+/// does not. A commit of the ledger's own past needs nothing, as a lost offset lies in a gap.
+fn rewind_foreign_commits(broker: &Broker, offsets: &mut BTreeMap<PartitionId, Committed>) {
+    let histories = broker.ledger.histories();
+    let is_foreign = |name| name < histories.current && !histories.includes(name);
+    for (&partition, commit) in offsets {
+        if u32::try_from(commit.leader_epoch).is_ok_and(is_foreign)
+            && let Some(extent) = broker.ledger.extent(partition)
+        {
+            commit.offset = extent.start.cast_signed();
+            // Programs commit what they were told with a later offset, which must then count as current.
+            commit.leader_epoch = histories.current.cast_signed();
+        }
     }
-    Ok(())
 }

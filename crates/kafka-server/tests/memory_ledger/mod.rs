@@ -74,6 +74,8 @@ pub struct State {
     pub are_groups_unreadable: bool,
     /// For each earlier history, where every partition ended in it.
     pub earlier_ends: Vec<u64>,
+    /// The histories that have a name or a shift.
+    pub reruns: Vec<Rerun>,
     /// Each batch that is read holds this, as if it were a copy.
     pub copies: Arc<()>,
     /// A node that still reaches the ledger, while it and the others take each other for dead.
@@ -237,6 +239,7 @@ impl State {
         self.codecs.insert(bytes[22] & 7);
         let results = results.finish_at(newest_timestamp_ms, None, Compression::None);
         let (epoch, history) = (self.now.epoch, self.cluster.history);
+        let first = first + self.reruns.last().map_or(0, |rerun| rerun.shift);
         for (topic, bytes) in [(partition.topic, bytes), (partition.topic + 1, results)] {
             let log = self.logs.get_mut(&PartitionId { topic, ..partition }).unwrap();
             log.append(TopicBatch { first, count, epoch, history, newest_timestamp_ms, bytes });
@@ -352,6 +355,11 @@ impl Ledger for NodeView {
 
     fn end(&self, partition: PartitionId) -> Reply<u64> {
         self.ledger.order(move |state| Ok(state.logs[&partition].extent().end))
+    }
+
+    fn histories(&self) -> Histories {
+        let state = self.ledger.state.lock();
+        Histories { current: state.cluster.history, reruns: state.reruns.clone() }
     }
 
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {

@@ -10,6 +10,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 };
 use ledgerline_kafka::{Batches, Scratch};
 use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::{LEAST_LEAP, Rerun};
 
 use crate::metadata::metadata;
 use crate::produce::forged;
@@ -200,6 +201,22 @@ fn after_a_loss_a_consumer_is_fenced_and_told_where_its_history_ended() {
     let ends =
         [0, 1, 2, 3, 4].map(|it| client.ask(4, &epoch_end(it)).topics[0].partitions[0].end_offset);
     assert_eq!(ends, [4, 4, 7, 9, -1]);
+}
+
+#[test]
+fn a_consumer_at_a_lost_offset_is_not_out_of_range_and_gets_the_new_historys_first_record() {
+    let rig = Rig::new();
+    fill(&rig, 0, 3);
+    rig.ledger.state.lock().reruns = vec![Rerun { name: 1, after: Epoch(1), shift: LEAST_LEAP }];
+    let first = LEAST_LEAP.cast_signed() + 3;
+    let read = |offset| {
+        offsets_in(&only(rig.connect(0).ask(12, &fetch(RESULTS, 0, offset).with_max_wait_ms(0))))
+    };
+    assert_eq!(read(8), Ok(vec![]));
+    fill(&rig, 0, 2);
+    assert_eq!(read(8), Ok(vec![first, first + 1]));
+    assert_eq!(read(2), Ok(vec![2, first, first + 1]));
+    assert_eq!(read(first + 3), Err(OffsetOutOfRange));
 }
 
 #[test]

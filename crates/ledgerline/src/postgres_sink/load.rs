@@ -9,7 +9,7 @@ use ledgerline_api::erased::{SLOTS, TableId, TableSchema};
 use ledgerline_backup::now_ms;
 use ledgerline_checkpoints::{CheckpointStore, Manifest, Plan};
 use ledgerline_config::identity::Identity;
-use ledgerline_protocol::{Mark, OutputId, OutputTopic, StreamTopic};
+use ledgerline_protocol::{Mark, OutputId, OutputTopic, Partition, StreamTopic};
 use ledgerline_support::HistoryName;
 use tokio::sync::mpsc;
 use tokio_postgres::{Client, Transaction};
@@ -48,7 +48,9 @@ impl PostgresSink {
         )?;
         tracing::info!("loading the snapshot of epoch {}", manifest.epoch());
         let begun = histories.named_before(manifest.epoch().next()).count() as u32;
-        let cursors = |output| cursors((&identity, histories.current), &manifest, output);
+        let ends =
+            keeping_alive(client, async { Ok(store.ends_of_topics(&manifest).await?) }).await?;
+        let cursors = |output| cursors((&identity, histories.current), (&manifest, &ends), output);
         // The plan pins the checkpoint, which emptying a large table could outlast.
         let from = |table| manifest.layout.feed_of(table).is_none().then_some(manifest.epoch());
         let plan = async { Ok(store.plan_by_table(0..SLOTS, from, &manifest).await?) };
@@ -146,7 +148,7 @@ impl PostgresSink {
 /// Where each partition of an output stands after a checkpoint.
 fn cursors(
     (identity, history): (&Identity, u32),
-    Manifest { checkpoint, .. }: &Manifest,
+    (Manifest { checkpoint, .. }, ends): (&Manifest, &BTreeMap<Partition, u64>),
     output: &OutputTopic,
 ) -> Vec<Cursor> {
     let (lanes, topic) = (&checkpoint.lanes, StreamTopic::Output(output.id));
@@ -161,7 +163,8 @@ fn cursors(
         let count = counts.get(&partition).copied().unwrap_or(0);
         let Mark { count: first, place, .. } = origins.get(&partition).copied().unwrap_or_default();
         // The records of other writers put the true offset further on.
-        let offset = Some(place.offset + count.saturating_sub(first));
+        let end = ends.get(&partition).copied().unwrap_or(0);
+        let offset = Some(place.offset + end.saturating_sub(first));
         Cursor { offset, count, history, is_estimate: true, is_fresh: true }
     });
     cursors.collect()

@@ -23,6 +23,14 @@ fn place_after(site: &Site, count: usize) -> String {
     format!("offset={count}&history={}", notices(site, "").1["history"].as_str().unwrap())
 }
 
+/// A reader that sends no `history` must get all of the notices 100 to 109.
+fn check_that_none_is_skipped_from(site: &Site, lost_offset: usize) {
+    read(site, "notices", PARTITION, |all| all.last().is_some_and(|last| last["value"] == 109));
+    let page = notices(site, &format!("offset={lost_offset}")).1;
+    let ids = page["records"].as_array().unwrap().iter().map(|notice| notice["value"].clone());
+    assert_eq!(Vec::from_iter(ids), Vec::from_iter(100..110));
+}
+
 pub fn outlast_changes_of_history(site: &Site) {
     let shape = "--shards 2 --replicas 1 --log-servers 1 --tune checkpoint_interval_ms=60000";
     site.start(&format!("{FEED} {shape}"));
@@ -53,6 +61,7 @@ pub fn outlast_changes_of_history(site: &Site) {
     let kept = if has_kafka { 6 } else { saved };
     assert_eq!(ids, Vec::from_iter((0..kept).chain(100..110)));
     assert_eq!(notices(site, &shared).0, 200);
+    check_that_none_is_skipped_from(site, 6);
     let (status, answer) = notices(site, &abandoned);
     assert_eq!(status, if kept == 6 { 200 } else { 409 }, "{answer}");
     assert!(kept == 6 || answer["message"].to_string().contains(&format!("from offset {kept} on")));
@@ -64,7 +73,7 @@ pub fn outlast_changes_of_history(site: &Site) {
     if has_kafka {
         outlast_replaced_topics(site);
     } else {
-        check_that_a_stuck_node_gives_no_empty_page(site, ids.len());
+        check_that_a_stuck_node_gives_no_empty_page(site);
     }
     site.control_postgres("stop");
 }
@@ -86,9 +95,10 @@ fn outlast_replaced_topics(site: &Site) {
     await_equal_copy(site);
 }
 
-fn check_that_a_stuck_node_gives_no_empty_page(site: &Site, end: usize) {
+fn check_that_a_stuck_node_gives_no_empty_page(site: &Site) {
+    let end = notices(site, "").1["next_offset"].as_u64().unwrap();
     signal("STOP", &site.pids("log"));
-    let status = |offset: usize| {
+    let status = |offset: u64| {
         let path = format!("/v1/outputs/notices/partitions/{PARTITION}/records?offset={offset}");
         site.http.get(site.url(&path).unwrap()).timeout(crate::PATIENCE).send().unwrap().status()
     };
@@ -120,6 +130,7 @@ pub fn outlast_a_restore(site: &Site) {
     assert_eq!(notices(site, "offset=6").0, 409);
     (100..110).for_each(|id| pay(site, id, json!({})));
     assert_eq!([&shared, &lost].map(|place| notices(site, place).0), [200, 409]);
+    check_that_none_is_skipped_from(site, 6);
     await_equal_copy(site);
     site.control_postgres("stop");
 }

@@ -17,7 +17,7 @@ pub use self::groups::{
     Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
     GroupVerdict, GroupWrite, MemberRecord, Membership,
 };
-pub use self::histories::Histories;
+pub use self::histories::{Histories, LEAST_LEAP, Rerun, may_follow};
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
 pub use self::producer::{EarlierProducers, Moment, ProducerId, Stamp, Verdict};
 pub use self::sequences::{ProducerRoom, SequenceLimits, Sequences};
@@ -94,12 +94,12 @@ impl TopicBatch {
     }
 }
 
-/// Which of a partition's offsets one node can serve.
+/// Which of a partition's offsets one node can serve. Those in the gap before a history have no record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
     /// The oldest that is kept.
     pub start: u64,
-    /// The oldest that is in memory.
+    /// Every record from this one on is in memory.
     pub recent: u64,
     /// The offset after the newest.
     pub end: u64,

@@ -1,14 +1,14 @@
 //! A producer's batch on its way from a gateway into the order log, and the answer on its way back.
 //!
 //! ```text
-//! section = history | count | entry* | room?
+//! section = history | count | entry* | room? | (3 shift)?
 //! entry   = ticket | attempt | partition | stamp | newest timestamp | expanded size | the batch as it was sent
 //! ```
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ProducerRoom, Stamp, Verdict};
+use super::{ProducerRoom, Stamp, Verdict, may_follow};
 use crate::codec::{Malformed, Put, Reader};
 use crate::message::sliced;
 use crate::{Layout, OutputKind, Partition, Ticket};
@@ -97,6 +97,8 @@ impl Produced {
 pub struct TopicsSection {
     /// Which of the ledger's [histories](super::Histories) the batch was cut in.
     pub history: u32,
+    /// That history's [shift](super::Histories::shift). A replay takes it from here, and needs no other file.
+    pub shift: u64,
     /// The producers' batches, which are judged in this order.
     pub produced: Vec<Produced>,
     /// The room by which they are judged. Earlier releases did not say.
@@ -104,18 +106,34 @@ pub struct TopicsSection {
 }
 
 impl TopicsSection {
+    /// No room has this number.
+    const SHIFT_FOLLOWS: u8 = 3;
+
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.history.into());
         out.put_list(&self.produced, |out, it| it.write(out));
         out.extend(self.room.map(|room| room as u8));
+        if self.shift > 0 {
+            out.push(Self::SHIFT_FOLLOWS);
+            out.put_number(self.shift);
+        }
     }
 
     pub(crate) fn read(reader: &mut Reader, record: &Bytes) -> Result<TopicsSection, Malformed> {
         let history = reader.number()?;
         let produced = reader.list(|reader| Produced::read(reader, record))?;
         let rooms = [ProducerRoom::Ample, ProducerRoom::Short, ProducerRoom::Full];
-        let room = (!reader.is_empty()).then(|| reader.one_of(rooms)).transpose()?;
-        Ok(TopicsSection { history, produced, room })
+        let has_room = reader.0.first().is_some_and(|&byte| byte != Self::SHIFT_FOLLOWS);
+        let room = has_room.then(|| reader.one_of(rooms)).transpose()?;
+        let mut shift = 0;
+        if let Some(rest) = reader.0.strip_prefix(&[Self::SHIFT_FOLLOWS]) {
+            reader.0 = rest;
+            shift = reader.number()?;
+        }
+        if !may_follow(0, shift) || shift >= 1 << 62 {
+            return Err(Malformed("no history has its shift"));
+        }
+        Ok(TopicsSection { history, shift, produced, room })
     }
 }
 

@@ -126,6 +126,14 @@ impl Sequences {
         self.next_offset
     }
 
+    /// Has the next record get `offset`, if that is further on. `producer` is about to be judged.
+    pub fn leap_to(&mut self, offset: u64, producer: ProducerId, at: Epoch) {
+        if offset > self.next_offset {
+            self.change(at, producer, self.producers.get(producer));
+            self.next_offset = offset;
+        }
+    }
+
     /// How many producers it remembers.
     pub fn producers(&self) -> usize {
         self.producers.count()

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Files};
 use ledgerline_config::identity::Identity;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneState, StreamTopic};
+use ledgerline_protocol::{Checkpoint, Epoch, Partition, StreamTopic};
 use serde::{Deserialize, Serialize};
 
 /// What a restored ledger has of its original.
@@ -25,16 +25,19 @@ fn path(epoch: Epoch) -> String {
 }
 
 impl Positions {
-    pub(super) fn at(checkpoint: &Checkpoint, old: &Identity, version: &Application) -> Positions {
+    pub(super) fn at(
+        (checkpoint, ends): (&Checkpoint, &BTreeMap<Partition, u64>),
+        old: &Identity,
+        version: &Application,
+    ) -> Positions {
         let sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources).map(|it| {
             let offset = it.position.offset.cast_unsigned();
             (StreamTopic::Source(it.partition.stream), it.partition.index, offset)
         });
         // In an outside Kafka, a count of results is no offset.
-        let results = checkpoint.lanes.iter().filter(|_| old.kafka.is_none());
-        let results = results
-            .flat_map(LaneState::result_counts)
-            .map(|(it, count)| (StreamTopic::for_results_of(it), it.index, count));
+        let results = ends.iter().filter(|_| old.kafka.is_none()).map(|(&partition, &end)| {
+            (StreamTopic::for_results_of(partition), partition.index, end)
+        });
         let names = old.layout.topic_names(version);
         let mut next_offsets = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (topic, index, offset) in sources.chain(results).filter(|it| it.2 > 0) {

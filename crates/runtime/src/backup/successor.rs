@@ -114,7 +114,8 @@ impl Predecessor {
         crate::node::array_keys::check_widths(version, &old, store).await?;
         crate::defaults::check(store, version).await?;
         target.note_defaults(version, &store.defaults_of(version).await?).await?;
-        Positions::at(&manifest.checkpoint, &old, version).save(target).await?;
+        let ends = store.ends_of_topics(&manifest).await?;
+        Positions::at((&manifest.checkpoint, &ends), &old, version).save(target).await?;
         let (mut contents, _hold) =
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;
 
@@ -165,7 +166,8 @@ impl Predecessor {
         if self.takes_over() {
             self.appoint_heir(target).await?;
         }
-        Ok(target.create_restored_ledger(&identity, contents, past).await?)
+        let is_last = old.configuration.has_ended || store.is_final(epoch).await?;
+        Ok(target.create_restored_ledger(&identity, contents, past, is_last).await?)
     }
 }
 

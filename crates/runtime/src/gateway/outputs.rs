@@ -137,6 +137,9 @@ async fn read_own(
             return Ok(OutputPage::Diverged { shared });
         }
     }
+    if records.histories().is_of_another_restore(from, extent()?.end) {
+        return Ok(OutputPage::OtherTopic);
+    }
     if from > extent()?.end
         && let end = true_end().await?
         && from > end

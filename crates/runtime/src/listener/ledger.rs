@@ -8,7 +8,7 @@ use ledgerline_kafka_server::{Cluster, Ledger, ProducedBatch, Reply, Unavailable
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
     Extent, GroupAnswer, GroupRecord, GroupRequest, GroupSummary, GroupVerdict, GroupWrite,
-    PartitionId, ProducerId, TopicBatch, Verdict,
+    Histories, PartitionId, ProducerId, TopicBatch, Verdict,
 };
 use parking_lot::RwLock;
 
@@ -88,6 +88,10 @@ impl Ledger for NodeLedger {
 
     fn end(&self, partition: PartitionId) -> Reply<u64> {
         self.records.end(partition)
+    }
+
+    fn histories(&self) -> Histories {
+        self.records.histories()
     }
 
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {

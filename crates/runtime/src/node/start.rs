@@ -117,6 +117,7 @@ impl Node {
             configuration,
             shard: node.shard,
             room_bytes: topics_bytes,
+            gateway: (!self.only_replays).then(|| self.gateway.clone()),
         };
         if !self.only_replays {
             let backups = &self.gateway.backups;

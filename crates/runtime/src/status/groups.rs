@@ -8,7 +8,7 @@ use std::sync::Weak;
 
 use futures::future::try_join_all;
 use ledgerline_kafka_server::{Ledger, Topic, Unavailable};
-use ledgerline_protocol::topics::{Extent, GroupRecord, PartitionId};
+use ledgerline_protocol::topics::{Extent, GroupRecord, Histories, PartitionId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -53,6 +53,7 @@ impl TopicLag {
     pub(super) fn of(
         topic: &str,
         offsets: impl Iterator<Item = Option<i64>> + Clone,
+        histories: &Histories,
         overview: &Overview,
     ) -> Option<TopicLag> {
         let lag_of = |(committed, index): (Option<i64>, u32)| {
@@ -61,7 +62,7 @@ impl TopicLag {
             let end = statuses().filter_map(|status| pick(&status.topic_ends)).max()?;
             let start = || statuses().filter_map(|status| pick(&status.topic_starts)).max();
             let next = committed.and_then(|offset| offset.try_into().ok()).or_else(start)?;
-            Some(end.saturating_sub(next))
+            Some(histories.number_at(end).saturating_sub(histories.number_at(next)))
         };
         let partitions = offsets.clone().flatten().count() as u32;
         (partitions > 0).then(|| TopicLag { partitions, lag: offsets.zip(0..).map(lag_of).sum() })
@@ -77,6 +78,7 @@ pub struct CommittedOffsets {
     groups: Vec<(String, GroupRecord)>,
     total: usize,
     topics: Vec<Topic>,
+    histories: Histories,
 }
 
 impl CommittedOffsets {
@@ -95,7 +97,12 @@ impl CommittedOffsets {
         let reads = try_join_all(listed.iter().map(|group| ledger.read_group(&group.name)));
         let records = reads.await.map_err(stalled)?.into_iter().map(|(_, record)| record);
         let groups = listed.into_iter().map(|group| group.name).zip(records).collect();
-        Ok(CommittedOffsets { groups, total, topics: ledger.cluster().topics.to_vec() })
+        Ok(CommittedOffsets {
+            groups,
+            total,
+            topics: ledger.cluster().topics.to_vec(),
+            histories: ledger.histories(),
+        })
     }
 
     /// Compares them with the furthest end that any node reports for each partition.
@@ -106,7 +113,10 @@ impl CommittedOffsets {
                     |index| record.offsets.get(&PartitionId { topic: topic.number, index });
                 let offsets =
                     (0..topic.replicas.len() as u32).map(|index| Some(committed(index)?.offset));
-                Some((topic.name.clone(), TopicLag::of(&topic.name, offsets, overview)?))
+                Some((
+                    topic.name.clone(),
+                    TopicLag::of(&topic.name, offsets, &self.histories, overview)?,
+                ))
             };
             let (name, topics) = (name.clone(), self.topics.iter().filter_map(lag_in).collect());
             GroupLag { name, members: record.membership.members.len(), topics }

@@ -209,10 +209,25 @@ fn a_groups_lag_includes_the_partitions_in_which_it_has_committed_nothing() {
         cluster.node(0).topic_starts = [("results".into(), [(0, 0), (1, 30)].into())].into();
         cluster.node(0).topic_ends = [("results".into(), [(0, 10), (1, 130)].into())].into();
     });
-    let lag =
-        |offsets: &[_]| TopicLag::of("results", offsets.iter().copied(), &overview).unwrap().lag;
+    let lag = |offsets: &[_]| {
+        TopicLag::of("results", offsets.iter().copied(), &Default::default(), &overview)
+            .unwrap()
+            .lag
+    };
     assert_eq!(lag(&[Some(4), None]), Some(106));
     assert_eq!(lag(&[Some(4), None, None]), None);
+}
+
+#[test]
+fn a_groups_lag_leaves_out_the_gap_before_a_history() {
+    use ledgerline_protocol::topics::{Histories, LEAST_LEAP, Rerun};
+    let overview = overview_after(|cluster| {
+        cluster.node(0).topic_ends = [("results".into(), [(0, LEAST_LEAP + 10)].into())].into();
+    });
+    let rerun = Rerun { name: 1, after: ledgerline_protocol::Epoch(1), shift: LEAST_LEAP };
+    let histories = Histories { current: 1, reruns: vec![rerun] };
+    let lag = TopicLag::of("results", [Some(4)].into_iter(), &histories, &overview);
+    assert_eq!(lag.unwrap().lag, Some(6));
 }
 
 #[test]

@@ -118,9 +118,8 @@ impl Logs {
         self.state.read().as_ref().map(|state| state.earlier_producers).unwrap_or_default()
     }
 
-    /// Whether the ledger has come through that history.
-    pub(super) fn descends_from(&self, history: u32) -> bool {
-        self.state.read().as_ref().is_some_and(|state| state.histories.includes(history))
+    pub(super) fn histories(&self) -> Histories {
+        self.state.read().as_ref().map(|state| state.histories.clone()).unwrap_or_default()
     }
 
     /// Whether the ledger is known to serve topics.

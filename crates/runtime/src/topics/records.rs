@@ -13,7 +13,7 @@ use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_kafka_server::{ProducedBatch, Reply, Unavailable};
 use ledgerline_protocol::metadata::read_headers;
 use ledgerline_protocol::topics::{
-    EarlierProducers, Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict,
+    EarlierProducers, Extent, Histories, PartitionId, Produced, ProducerId, TopicBatch, Verdict,
 };
 use ledgerline_protocol::{Epoch, Partition, Results, Ticket};
 use tokio::sync::Mutex;
@@ -51,6 +51,11 @@ impl Records {
     /// The name of the ledger's current history.
     pub fn history(&self) -> u32 {
         self.gateway.topics.history()
+    }
+
+    /// All that have led to it.
+    pub fn histories(&self) -> Histories {
+        self.gateway.topics.histories()
     }
 
     /// The producers of the ledgers before this one.
@@ -111,7 +116,7 @@ impl Records {
         select_all(ends.into_iter().map(wait).chain([future::pending().boxed()])).map(drop).boxed()
     }
 
-    /// Consecutive Kafka batches, from the one that holds `offset`: the first, and more while they
+    /// Consecutive Kafka batches, from the first that ends after `offset`: that one, and more while they
     /// fit into `most_bytes`. Empty if the offset is outside this node's extent.
     pub fn read(&self, id: PartitionId, offset: u64, most_bytes: usize) -> Reply<Vec<TopicBatch>> {
         let serve = move |stored: Vec<TopicBatch>| {
@@ -197,20 +202,21 @@ impl Records {
         self.gateway.topics.rounds.level_at.lock().is_some_and(|at| at.elapsed() < age)
     }
 
-    /// The first offset of a partition that was written in a later history, or else its end.
+    /// The offset after the last record that a partition took in this history or an earlier one.
     /// A history that another restore of the same past began may differ from the partition's start.
     pub fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
         let this = self.clone();
         Box::pin(async move {
             let mut high = this.end(partition).await?;
             let mut low = this.extent(partition).ok_or(Unavailable)?.start;
-            if !this.gateway.topics.descends_from(history) {
+            if !this.histories().includes(history) {
                 return Ok(low);
             }
             while low < high && history < this.history() {
-                let found = this.stored(partition, low.midpoint(high), 0).await?.pop();
+                let middle = low.midpoint(high);
+                let found = this.stored(partition, middle, 0).await?.pop();
                 match found.ok_or(Unavailable)? {
-                    batch if batch.history > history => high = batch.first,
+                    batch if batch.history > history => high = batch.first.min(middle),
                     batch => low = batch.end(),
                 }
             }

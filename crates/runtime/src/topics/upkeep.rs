@@ -15,13 +15,16 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::Logs;
+use crate::gateway::Gateway;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Applying the retention lists every segment, so it rests for this many times as long as it took.
 const REST_PER_LISTING: u32 = 200;
 const LONGEST_REST: Duration = Duration::from_secs(3600);
-/// Records age only from turn to turn, so an idle ledger has one this often.
-const IDLE_TURN: Duration = Duration::from_secs(600);
+/// Records age only from turn to turn, so an idle ledger has one after each retention, within these bounds.
+const SHORTEST_IDLE_TURN: Duration = Duration::from_secs(1);
+const LONGEST_IDLE_TURN: Duration = Duration::from_secs(600);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Opens `shard`'s logs at a checkpoint, and returns its partitions' producers and catalogs. `None` if that
 /// checkpoint is no longer kept.
@@ -54,6 +57,8 @@ pub(crate) struct Upkeep {
     pub shard: ShardId,
     /// How much of what checkpoints hold stays in memory too.
     pub room_bytes: usize,
+    /// Takes the checkpoints that an idle ledger's retention needs. A node that only replays has none.
+    pub gateway: Option<Arc<Gateway>>,
 }
 
 impl Upkeep {
@@ -61,7 +66,7 @@ impl Upkeep {
     pub fn start(self, complete: watch::Receiver<Epoch>) -> JoinSet<()> {
         let (mut tasks, (adopted, adoptions)) = (JoinSet::new(), watch::channel(Vec::new()));
         tasks.spawn(sample(self.store.clone(), adoptions.clone()));
-        tasks.spawn(retain(self.store.clone(), self.logs.clone(), adoptions));
+        tasks.spawn(retain(self.store.clone(), self.logs.clone(), self.gateway.clone(), adoptions));
         tasks.spawn(self.follow(complete, adopted));
         tasks
     }
@@ -114,19 +119,41 @@ async fn sample(store: CheckpointStore, mut turns: Adoptions) {
     }
 }
 
-async fn retain(store: CheckpointStore, logs: Arc<Logs>, mut turns: Adoptions) {
-    while !matches!(timeout(IDLE_TURN, turns.changed()).await, Ok(Err(_))) {
+async fn retain(
+    store: CheckpointStore,
+    logs: Arc<Logs>,
+    gateway: Option<Arc<Gateway>>,
+    mut turns: Adoptions,
+) {
+    let mut idle_turn = SHORTEST_IDLE_TURN;
+    loop {
+        let is_idle = match timeout(idle_turn, turns.changed()).await {
+            Ok(Err(_closed)) => return,
+            turn => turn.is_err(),
+        };
+        idle_turn = LONGEST_IDLE_TURN;
         if !logs.are_in_use() {
             continue;
         }
+        let began = Instant::now();
         let turn = async {
             let settings = store.settings().await?.and_then(SettingsRecord::for_deleting);
             let retention = TopicRetention::of(settings);
-            store.retain_topics(retention).await.map(|()| retention)
+            store.retain_topics(retention).await?;
+            let rest = rest_after(began.elapsed(), retention);
+            if let Some(gateway) = gateway.as_ref().filter(|_| is_idle)
+                && store.has_overdue_records().await?
+            {
+                let taken = gateway.checkpoint(CHECKPOINT_PATIENCE).await;
+                taken.ok().context("the ledger takes no checkpoint")?;
+            }
+            anyhow::Ok((retention, rest))
         };
-        let began = Instant::now();
         match turn.await {
-            Ok(retention) => sleep(rest_after(began.elapsed(), retention)).await,
+            Ok((retention, rest)) => {
+                idle_turn = retention.age.clamp(SHORTEST_IDLE_TURN, LONGEST_IDLE_TURN);
+                sleep(rest).await;
+            }
             Err(error) => tracing::warn!("old records of topics are kept for longer: {error}"),
         }
     }

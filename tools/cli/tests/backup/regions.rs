@@ -3,13 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
-use rdkafka::Offset;
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::{Message, Offset};
 use rustix::process::Signal;
 
 use crate::site::{Process, SMALL, Site, assert_holds, eventually, files_in, json};
-use crate::topics::{RESULTS, at, consume, last_epoch, produce, producer, settings};
+use crate::topics::{RESULTS, at, consume, consumer, last_epoch, produce, producer, settings};
 use crate::traffic::{Traffic, event};
 
 pub const NO_LEASE: &str = "it has no lease";
@@ -207,7 +207,17 @@ fn kafka_clients_learn_which_offsets_a_failover_took_back() {
     site.succeeds(&fence);
     assert_holds(&site.succeeds(&init), "transfers, partition 0: all before offset 10\n");
     let _running = (new.log_servers(), new.nodes());
+    // This commit names no leader epoch, so only its offset says that it is of the lost history.
+    let careless = consumer(&new.brokers);
+    let lost_end = at(RESULTS, Offset::Offset(15));
+    eventually("it is committed", || careless.commit(&lost_end, CommitMode::Sync).ok());
+    careless.assign(&at(RESULTS, Offset::Stored)).unwrap();
+    assert!(careless.poll(Duration::from_secs(1)).is_none_or(|polled| polled.is_err()));
     produce(&producer(&new.brokers), rest.start..rest.end + 5);
+    let next = || Some(careless.poll(Duration::from_millis(100))?.ok()?.offset());
+    let resumed = eventually("the group goes on", next);
+    assert_eq!(resumed, consume(&new.brokers, RESULTS, 11)[10].0, "new records are skipped");
+    drop(careless);
     let stands = json(&site.succeeds(&format!("{positions} --json")));
     assert_eq!(
         stands["next_offsets"],

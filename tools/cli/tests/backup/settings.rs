@@ -42,6 +42,23 @@ fn records_outlast_an_outdated_file_and_a_restore_and_go_only_on_command() {
 }
 
 #[test]
+fn an_idle_ledger_deletes_its_old_records_and_then_comes_to_rest() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "ledger", "[topics]\nretention_seconds = 1");
+    let (_running, url) = (site.serve("ledger", "--from tables"), site.url("ledger"));
+    traffic.send(&url, 1);
+    traffic.checkpoint(&url);
+    let segment = files_in(&site.path("ledger/checkpoints/topics/records")).remove(0);
+    eventually("the records go", || (!segment.exists()).then_some(()));
+    let checkpoints = || site.succeeds("checkpoints --config ledger/ledgerline.toml");
+    eventually("no checkpoint comes for three retentions", || {
+        let before = checkpoints();
+        std::thread::sleep(Duration::from_secs(3));
+        (checkpoints() == before).then_some(())
+    });
+}
+
+#[test]
 fn a_node_with_an_outdated_file_keeps_the_ledgers_window() {
     let site = Site::new();
     write_file(&site, "ledger", LONG);

@@ -93,7 +93,12 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
     let [all_events, all_results] =
         ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 25));
     assert_eq!((&all_events[..20], &all_results[..20]), (&events[..], &results[..]));
-    assert_eq!(all_events, Vec::from_iter((0..25).map(|number| (number as i64, event(number)))));
+    let shift = all_events[20].0 - 20;
+    let offset = |number| number as i64 + if number < 20 { 0 } else { shift };
+    assert_eq!(all_events, Vec::from_iter((0..25).map(|number| (offset(number), event(number)))));
+    for (number, (own, result)) in all_results.iter().enumerate() {
+        assert_eq!((*own, json(result)["offset"].as_i64()), (offset(number), Some(offset(number))));
+    }
     let committed = consumer(&brokers).committed_offsets(at(RESULTS, Offset::Invalid), PATIENCE);
     assert_eq!(committed.unwrap().elements()[0].offset(), Offset::Offset(7));
 }

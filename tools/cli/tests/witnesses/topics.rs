@@ -1,4 +1,4 @@
-//! What consumers of native topics are told once offsets have been used again.
+//! What consumers of native topics are told once the ledger has begun another history.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -46,6 +46,13 @@ fn produce(cluster: &Cluster, event: &str) -> i64 {
     })
 }
 
+/// What the current history adds to the number of a record. It is beyond any lost offset.
+fn shift(cluster: &Cluster) -> i64 {
+    let shift = block_on(cluster.store().histories()).unwrap().shift().cast_signed();
+    assert!((1 << 32..1 << 53).contains(&shift), "offsets are used again from {shift}");
+    shift
+}
+
 /// Where the first history ends, and each record's history: 0 for the first, and 1 for the second.
 fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<usize>) {
     let names = [0, block_on(cluster.store().histories()).unwrap().current.cast_signed()];
@@ -53,9 +60,10 @@ fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<usize>) {
         let (partition, topic_id) = (TopicPartition::new(topic, 0), client.topic(topic).await?.id);
         let connection = client.connect_to_leader(&partition).await?;
         let (end, mut histories) = (connection.end_of_epoch(&partition, 0).await?, Vec::new());
+        let mut next = 0;
         let limits = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
         loop {
-            let (partition, from) = (partition.clone(), Position::at(histories.len() as i64));
+            let (partition, from) = (partition.clone(), Position::at(next));
             let wanted =
                 [FetchPartition { partition, topic_id, current_leader_epoch: names[1], from }];
             let FetchOutcome::Records(fetched) =
@@ -68,6 +76,7 @@ fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<usize>) {
             };
             let _ = batch?.read(&mut Scratch::default(), 0, |record| {
                 histories.push(names.iter().position(|name| *name == record.leader_epoch).unwrap());
+                next = record.offset + 1;
                 Continue(())
             })?;
         }
@@ -88,7 +97,8 @@ fn a_lost_acknowledgement_halts_the_ledger_and_after_accepting_it_consumers_lear
     cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
     cluster.launch(&NODES);
     assert_eq!(histories(&cluster, "transfers"), (Some(3), vec![0; 3]));
-    assert_eq!(["d", "e"].map(|event| produce(&cluster, event)), [3, 4]);
+    let shift = shift(&cluster);
+    assert_eq!(["d", "e"].map(|event| produce(&cluster, event)), [shift + 3, shift + 4]);
     cluster.checkpoint(NODES[0]);
     cluster.reboot(&NODES);
     for topic in ["transfers", "transfers.results"] {
@@ -125,7 +135,7 @@ fn consumers_learn_of_the_results_that_an_operator_has_let_change() {
     cluster.kill(&NODES);
     cluster.succeeds(&format!("results accept-changes {CONFIG}"));
     cluster.launch(&NODES);
-    assert_eq!(produce(&cluster, "c"), 2);
+    assert_eq!(produce(&cluster, "c"), shift(&cluster) + 2);
     assert_eq!(histories(&cluster, "transfers"), (Some(2), vec![0, 0, 1]));
     assert_eq!(histories(&cluster, "transfers.results"), (Some(1), vec![0, 1, 1]));
 

@@ -24,6 +24,8 @@ use crate::verdict::{Verdict, broken, check};
 const IN_FLIGHT: usize = 5;
 /// A producer that has had no answer for this long connects to any node again.
 const PATIENCE: Duration = millis(350);
+/// Each history shifts its offsets by this much more than the one before.
+pub const LEAP: u64 = 1 << 40;
 
 #[derive(Default)]
 pub struct NativeTopics {
@@ -33,11 +35,11 @@ pub struct NativeTopics {
     tickets_made: u64,
     /// The events in each batch that was ever produced.
     events_in: BTreeMap<Bytes, Vec<usize>>,
-    /// Every batch that any replica has shown, by its partition and first offset.
+    /// Every batch that any replica has shown, by its partition and the number of its first record.
     shown: BTreeMap<(PartitionId, u64), TopicBatch>,
-    /// Where each partition ends at each process.
+    /// How many records each partition has at each process.
     ends: BTreeMap<(ProcessId, PartitionId), u64>,
-    /// Where each ends in the newest complete checkpoint.
+    /// How many each has in the newest complete checkpoint.
     saved_ends: BTreeMap<PartitionId, u64>,
     pub sequences_at: BTreeMap<Epoch, BTreeMap<Partition, Sequences>>,
 }
@@ -95,8 +97,12 @@ impl NativeTopics {
         for SavedTopics { batches, sequences } in parts {
             self.sequences_at.entry(epoch).or_default().extend(sequences);
             for ((id, first), batch) in batches {
-                let end = self.saved_ends.insert(id, batch.end()).unwrap_or(0);
-                check!(first == end, ExactlyOnce, "{id:?} is saved from {first} after {end}");
+                let end = self.saved_ends.insert(id, batch.end() % LEAP).unwrap_or(0);
+                check!(
+                    first % LEAP == end,
+                    ExactlyOnce,
+                    "{id:?} is saved from {first} after {end}"
+                );
             }
         }
         for (id, count) in ends_in(lanes) {
@@ -260,14 +266,20 @@ impl World<'_> {
         for (id, batch @ &TopicBatch { first, count, epoch, .. }) in
             shown.iter().map(|(id, it)| (*id, it))
         {
-            let end = self.topics.ends.insert((process, id), batch.end()).unwrap_or(0);
+            let (offset, first) = (first, first % LEAP);
+            let end = self.topics.ends.insert((process, id), batch.end() % LEAP).unwrap_or(0);
             check!(first == end, ExactlyOnce, "{id:?} goes on at {first} after {end}");
             let Some(partition) = id.partition().filter(|_| count > 0) else { continue };
+            let is_of_its_history = offset / LEAP == u64::from(batch.history);
+            check!(is_of_its_history, Durable, "{id:?} has {offset} in history {}", batch.history);
+            if offset >= LEAP && first > 0 {
+                self.coverage.note("records shown after a leap");
+            }
             let earlier = self.topics.shown.entry((id, first)).or_insert_with(|| batch.clone());
             let is_news = earlier.bytes.as_ptr() == batch.bytes.as_ptr();
             check!(earlier == batch, Durable, "{id:?} has changed at offset {first}");
             if id.is_source() {
-                self.history.numbered(&self.topics.events_in[&batch.bytes], first)?;
+                self.history.numbered(&self.topics.events_in[&batch.bytes], offset)?;
                 continue;
             }
             let results =

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::table_of;
 use ledgerline_engine::{ExpiringRows, Fetch, Input, LogCommand, Output};
 use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
+use ledgerline_protocol::topics::{Histories, Rerun};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
 
@@ -16,6 +17,7 @@ use super::builds::name_of;
 use super::checkpoint_store::Checkpointer;
 use super::filter::Filter;
 use super::machine::{Machine, MachineId};
+use super::native_topics::LEAP;
 use super::network::Kept;
 use super::residence::Residence;
 use super::sources::Reader;
@@ -75,6 +77,14 @@ fn threads_of(seed: u64, id: ProcessId) -> Threads {
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
 fn waivers_of(scenario: &Scenario, id: ProcessId) -> u64 {
     if scenario.seed.is_multiple_of(4) && scenario.builds.len() == 1 { id as u64 / 4 } else { 0 }
+}
+
+/// In some runs later processes cut their batches in later histories, whose offsets leap. Replicas that
+/// know of different ones run side by side, so only the order log may decide an offset.
+fn histories_of(scenario: &Scenario, id: ProcessId) -> Histories {
+    let current = if scenario.seed.is_multiple_of(3) { id as u32 / 2 } else { 0 };
+    let rerun = Rerun { name: current, after: Epoch(u64::MAX), shift: u64::from(current) * LEAP };
+    Histories { current, reruns: vec![rerun] }
 }
 
 impl World<'_> {
@@ -167,7 +177,13 @@ impl World<'_> {
             spill: Spill::default(),
             threads: threads_of(scenario.seed, id),
             filter: filter.for_replica(),
-            issuer: Issuer { build: pedigree.build, has_regrouped, waivers, ..Issuer::default() },
+            issuer: Issuer {
+                build: pedigree.build,
+                has_regrouped,
+                waivers,
+                histories: histories_of(scenario, id),
+                ..Issuer::default()
+            },
         };
         self.topics.start(id, &checkpoint.lanes);
         let sequences = self.topics.sequences_at.entry(checkpoint.epoch).or_default().clone();

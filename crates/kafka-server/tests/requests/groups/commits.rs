@@ -1,5 +1,8 @@
 //! Commits that are delayed, or are of a history that was lost.
 
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::{LEAST_LEAP, Rerun};
+
 use super::*;
 
 impl<'r> Consumer<'r> {
@@ -106,68 +109,37 @@ fn a_members_first_commit_to_a_new_coordinator_can_be_a_step_back() {
     assert!(!is_closed, "a step back was refused");
 }
 
-/// A client whose group has this commit, in a ledger whose history 0 ended at 3. The nodes 0 and 1
-/// hold the partition.
-fn client_after_a_loss<'r>(
-    rig: &'r Rig,
-    software: &str,
-    node: u16,
-    (offset, leader_epoch): (i64, i32),
-) -> Client<'r> {
-    rig.ledger.edit_cluster(|cluster| cluster.history = 1);
-    rig.ledger.state.lock().earlier_ends = vec![3];
+/// The ledger's current history. It came through history 0, and never heard of the one named `FOREIGN`.
+const CURRENT: i32 = 200_000_000;
+const FOREIGN: i32 = CURRENT - 60;
+
+/// What a node tells a client whose group has this commit. The nodes 0 and 1 hold the partition.
+fn resumes_at(software: &str, node: u16, (offset, leader_epoch): (i64, i32)) -> (i64, i32) {
+    let rig = Rig::new();
+    let name = CURRENT.cast_unsigned();
+    rig.ledger.edit_cluster(|cluster| cluster.history = name);
+    rig.ledger.state.lock().reruns = vec![Rerun { name, after: Epoch(1), shift: LEAST_LEAP }];
     let mut request = commit(GROUP, "", -1, offset);
     request.topics[0].partitions[0].committed_leader_epoch = leader_epoch;
-    rig.connect(coordinator(rig)).ask(8, &request);
+    rig.connect(coordinator(&rig)).ask(8, &request);
     let mut client = rig.connect(node);
     client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
-    client
-}
-
-fn resumes_at(software: &str, node: u16, commit: (i64, i32)) -> (i64, i32) {
-    let rig = Rig::new();
-    let mut client = client_after_a_loss(&rig, software, node, commit);
     let answer = &client.ask(7, &offsets_of(GROUP)).topics[0].partitions[0];
     assert_eq!(answer.error_code, 0);
     (answer.committed_offset, answer.committed_leader_epoch)
 }
 
 #[test]
-fn librdkafka_resumes_no_later_than_the_history_of_its_commit_ended() {
-    // With the old leader epoch, a program that commits what it got with a later offset would be moved back.
-    for (committed, resumed) in [(8, 3), (3, 3), (2, 2)] {
-        assert_eq!(resumes_at("librdkafka", 0, (committed, 0)), (resumed, 1));
-    }
-    for sound in [(8, 1), (8, -1)] {
-        assert_eq!(resumes_at("librdkafka", 0, sound), sound);
-    }
-    assert_eq!(resumes_at("librdkafka", 2, (2, 0)), (2, 0));
-}
-
-#[test]
-fn librdkafka_is_told_to_ask_again_while_the_end_of_its_commits_history_is_unknown() {
-    let rig = Rig::new();
-    let mut client = client_after_a_loss(&rig, "librdkafka", 0, (8, 0));
-    client.send(7, &offsets_of(GROUP));
-    client.assert_waiting();
-    rig.commit();
-    client.assert_waiting();
-    rig.pass(8000);
-    let answer = client.receive::<OffsetFetchResponse>();
-    assert_eq!(outcome(answer.error_code), Err(ResponseError::CoordinatorLoadInProgress));
-    assert_eq!(answer.topics[0].partitions[0].committed_offset, -1);
-}
-
-#[test]
-fn clients_that_check_a_commits_history_themselves_get_the_commit_as_it_is() {
-    for software in ["apache-kafka-java", "kgo"] {
-        assert_eq!(resumes_at(software, 0, (8, 0)), (8, 0));
+fn a_commit_of_the_ledgers_own_past_comes_back_as_it_is_from_any_node() {
+    for software in ["librdkafka", "apache-kafka-java", "kgo"] {
+        for (node, commit) in [(0, (8, 0)), (2, (8, 0)), (0, (8, -1)), (0, (8, CURRENT))] {
+            assert_eq!(resumes_at(software, node, commit), commit);
+        }
     }
 }
 
-/// A known issue. Only the nodes that hold a partition know where its histories ended.
 #[test]
-#[should_panic = "new records are skipped"]
-fn a_coordinator_in_another_shard_takes_back_a_commit_of_a_lost_history() {
-    assert_eq!(resumes_at("librdkafka", 2, (8, 0)), (3, 1), "new records are skipped");
+fn librdkafka_begins_again_if_its_commit_is_of_another_restore() {
+    assert_eq!(resumes_at("librdkafka", 0, (8, FOREIGN)), (0, CURRENT));
+    assert_eq!(resumes_at("kgo", 0, (8, FOREIGN)), (8, FOREIGN));
 }

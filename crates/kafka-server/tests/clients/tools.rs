@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
 
-use ledgerline_config::security::{Grant, Role};
+use ledgerline_config::security::{Role, Tokens};
 use ledgerline_kafka::{
     BatchWriter, Client, Compression, Consumer, ConsumerOptions, Content, OffsetOf, Position,
     Scratch, TopicPartition,
@@ -135,7 +135,8 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     let folder = tempfile::tempdir().unwrap();
     let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
+    let listed = Tokens { read_groups: vec!["audit".into()], ..Tokens::default() };
+    let tokens = tokens.map(|(token, role)| (token, listed.grant(role, None)));
     let stage = Stage::with(files.broker().acceptor().unwrap(), |it| {
         it.tokens = crate::memory_ledger::gatekeeper(tokens.clone())
     });
@@ -159,7 +160,7 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     );
     std::fs::write(&settings, text).unwrap();
     let arguments = format!(
-        "--topic {RESULTS} --from-beginning --max-messages 1 --command-config {}",
+        "--topic {RESULTS} --group audit --from-beginning --max-messages 1 --command-config {}",
         settings.display()
     );
     assert_eq!(tool(&stage, "consumer.ConsoleConsumer", &arguments).finish(), ["writer"]);

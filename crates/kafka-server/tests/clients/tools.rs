@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
 
-use ledgerline_config::security::{Grant, Role};
+use ledgerline_config::security::{Role, Tokens};
 use ledgerline_kafka::{
     BatchWriter, Client, Compression, Consumer, ConsumerOptions, Content, OffsetOf, Position,
     Scratch, TopicPartition,
@@ -89,6 +89,24 @@ fn kafkas_verifiable_clients_agree_and_its_tools_describe_topics_and_groups() {
 }
 
 #[test]
+fn kafkas_tools_check_the_replicas_in_sync_and_delete_offsets_and_groups() {
+    let stage = Stage::start();
+    let check = tool(&stage, "TopicCommand", "--describe --under-min-isr-partitions");
+    let groups = |arguments: &str| {
+        let arguments = format!("--group job --timeout 120000 {arguments}");
+        tool(&stage, "consumer.group.ConsumerGroupCommand", &arguments).finish()
+    };
+    let offsets = || stage.ledger.state.lock().groups.get("job").map(|job| job.offsets.len());
+    groups("--reset-offsets --to-earliest --topic payments --execute");
+    let said = groups("--delete-offsets --topic payments:1,2");
+    assert_eq!(offsets(), Some(PARTITIONS as usize - 2), "{said:#?}");
+    let said = groups("--delete");
+    assert!(shows(&said, "was successful") && offsets().is_none(), "{said:#?}");
+    let said = check.finish();
+    assert!(!shows(&said, "Exception") && !shows(&said, "Partition:"), "{said:#?}");
+}
+
+#[test]
 fn kcat_lists_sends_and_reads_from_the_beginning_the_end_or_a_time() {
     let stage = Stage::start();
     let listing = kcat(&stage, "-L").finish();
@@ -117,7 +135,8 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     let folder = tempfile::tempdir().unwrap();
     let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
+    let listed = Tokens { read_groups: vec!["audit".into()], ..Tokens::default() };
+    let tokens = tokens.map(|(token, role)| (token, listed.grant(role, None)));
     let stage = Stage::with(files.broker().acceptor().unwrap(), |it| {
         it.tokens = crate::memory_ledger::gatekeeper(tokens.clone())
     });
@@ -141,7 +160,7 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     );
     std::fs::write(&settings, text).unwrap();
     let arguments = format!(
-        "--topic {RESULTS} --from-beginning --max-messages 1 --command-config {}",
+        "--topic {RESULTS} --group audit --from-beginning --max-messages 1 --command-config {}",
         settings.display()
     );
     assert_eq!(tool(&stage, "consumer.ConsoleConsumer", &arguments).finish(), ["writer"]);

@@ -74,6 +74,8 @@ pub struct State {
     pub are_groups_unreadable: bool,
     /// For each earlier history, where every partition ended in it.
     pub earlier_ends: Vec<u64>,
+    /// The histories that have a name or a shift.
+    pub reruns: Vec<Rerun>,
     /// Each batch that is read holds this, as if it were a copy.
     pub copies: Arc<()>,
     /// A node that still reaches the ledger, while it and the others take each other for dead.
@@ -81,8 +83,9 @@ pub struct State {
     /// A node that lags, and where its partitions end.
     lagging: Option<(u16, BTreeMap<PartitionId, u64>)>,
     uncommitted: Vec<Step>,
-    /// When each group was last written.
+    /// When each group was last written or deleted.
     written_at: BTreeMap<String, Epoch>,
+    stepped_back_at: BTreeMap<String, Epoch>,
     sequences: BTreeMap<PartitionId, Sequences>,
     logs: BTreeMap<PartitionId, TopicLog>,
     producers: u64,
@@ -212,10 +215,7 @@ impl State {
         let verdict = table.admit_batch((&batch.stamp, &batch.bytes), self.now, &self.limits);
         if let Verdict::Taken(first) = verdict {
             // As if the node had sent it twice.
-            assert_eq!(
-                table.admit(&batch.stamp, self.now, &self.limits),
-                Verdict::Repeat(Some(first))
-            );
+            assert_eq!(table.admit(&batch.stamp, self.now, &self.limits), Verdict::Repeat(first));
             self.run(batch, first);
         }
         if mishap.is_some() { Err(Unavailable) } else { Ok(verdict) }
@@ -237,6 +237,7 @@ impl State {
         self.codecs.insert(bytes[22] & 7);
         let results = results.finish_at(newest_timestamp_ms, None, Compression::None);
         let (epoch, history) = (self.now.epoch, self.cluster.history);
+        let first = first + self.reruns.last().map_or(0, |rerun| rerun.shift);
         for (topic, bytes) in [(partition.topic, bytes), (partition.topic + 1, results)] {
             let log = self.logs.get_mut(&PartitionId { topic, ..partition }).unwrap();
             log.append(TopicBatch { first, count, epoch, history, newest_timestamp_ms, bytes });
@@ -354,6 +355,11 @@ impl Ledger for NodeView {
         self.ledger.order(move |state| Ok(state.logs[&partition].extent().end))
     }
 
+    fn histories(&self) -> Histories {
+        let state = self.ledger.state.lock();
+        Histories { current: state.cluster.history, reruns: state.reruns.clone() }
+    }
+
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
         self.ledger.order(move |state| {
             let earlier = state.earlier_ends.iter().skip(history as usize).min().copied();
@@ -361,13 +367,19 @@ impl Ledger for NodeView {
         })
     }
 
-    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
+    fn read_group(&self, group: &str) -> Reply<(GroupEpochs, GroupRecord)> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             if state.are_groups_unreadable {
                 return Err(Unavailable);
             }
-            Ok((state.now.epoch, state.groups.get(&group).cloned().unwrap_or_default()))
+            let record = state.groups.get(&group).cloned();
+            let epochs = GroupEpochs {
+                read: state.now.epoch,
+                written: record.as_ref().and(state.written_at.get(&group).copied()),
+                stepped_back: state.stepped_back_at.get(&group).copied(),
+            };
+            Ok((epochs, record.unwrap_or_default()))
         })
     }
 
@@ -380,9 +392,13 @@ impl Ledger for NodeView {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             let record = state.groups.entry(group.clone()).or_default();
-            let written_at = state.written_at.entry(group).or_default();
+            let written_at = state.written_at.entry(group.clone()).or_default();
             if *written_at > after || record.membership.generation != write.generation {
                 return Ok((state.now.epoch, GroupVerdict::Fenced));
+            }
+            let deletes = write.removal == Some(Removal::Group);
+            if write.steps_back {
+                state.stepped_back_at.insert(group.clone(), state.now.epoch);
             }
             let mut next = record.clone();
             next.apply(write);
@@ -392,6 +408,9 @@ impl Ledger for NodeView {
             }
             *record = next;
             *written_at = state.now.epoch;
+            if deletes {
+                state.groups.remove(&group);
+            }
             Ok((state.now.epoch, GroupVerdict::Written))
         })
     }

@@ -177,6 +177,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [one-memory-budget](one-memory-budget.md): keeping oversized batches within the memory budget.
 - [rules-of-a-batch](rules-of-a-batch.md): fixing how events are read, without changing an answer.
 - [running-time](running-time.md): ageing records by running time.
+- [one-home-for-a-pair](one-home-for-a-pair.md): a pair of voters obeys only one copy of the checkpoint store.
 - [second-copies](second-copies.md): stores and backups keep a second copy of every decision.
 - [stalls-and-idempotent-producers](stalls-and-idempotent-producers.md): idempotent producers during a stall.
 - [what-cannot-be-told-apart](what-cannot-be-told-apart.md): wrong answers whose two cases cannot be told apart.

@@ -23,4 +23,4 @@ each lane.
 
 **What is left.** An operator can still give a server the new address, and later the old one again, together with an
 empty disk. It and the voter that was away then see exactly what they would see if the store had never moved, and in
-that case they must go on. Switching the old copy off rules it out.
+that case they must go on. [The founding before that is now refused](../one-home-for-a-pair.md).

@@ -29,7 +29,7 @@ pub use client::{Client, ClientConfig, ClockReadings, Plan, Reader, Records, Rec
 pub use error::{Error, ReadError};
 pub use history::{History, Origin};
 pub use notes::notes_path;
-pub use server::{Arbiter, Question, Server, ServerConfig, Tls, Tuning};
+pub use server::{Arbiter, Question, Ruling, Server, ServerConfig, Tls, Tuning};
 pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerStatus};
 
 /// The size of the largest record.

@@ -36,7 +36,16 @@ pub struct ServerConfig {
 /// Settles questions for good, apart from the servers' disks. It answers with the first proposal that
 /// was ever made under the question's name.
 pub type Arbiter =
-    Arc<dyn Fn(Question) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
+    Arc<dyn Fn(Question) -> BoxFuture<'static, Result<Ruling, String>> + Send + Sync>;
+
+/// An [`Arbiter`]'s answer.
+#[derive(Debug)]
+pub struct Ruling {
+    /// The first that was made.
+    pub proposal: String,
+    /// A hash of where this server has found the arbiter. Copies of an arbiter differ in it.
+    pub address: u64,
+}
 
 /// What an [`Arbiter`] is asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -135,6 +135,7 @@ async fn run(
         () = copy.store.closed.cancelled() => Ok(()),
         ended = steer(shared, &copy) => ended,
         () = membership::reconcile(shared, &copy) => Ok(()),
+        () = super::home::keep(shared, &copy) => Ok(()),
         () = resume::watch_over(shared, &copy) => Ok(()),
     };
     publish(None);

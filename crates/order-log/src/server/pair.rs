@@ -10,7 +10,7 @@
 //! foundings share no server that can be trusted to remember, so the [arbiter](super::Arbiter) allows only one.
 //!
 //! Servers may have been given different arbiters, as when one has missed a move of the checkpoint
-//! store. So each server of a founding asks its own. Any two foundings share a server, and thus an arbiter.
+//! store. So each server of a founding asks its own, and a voter obeys only the pair's [home](super::home).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,13 +18,14 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 use super::copy::LaneCopy;
+use super::home::{self, NOT_HOME};
 use super::resume::{Obstacle, Reports};
 use super::{CALL_TIMEOUT, Question, Shared};
 use crate::Lane;
 use crate::raft::{Membership, RaftId, Snapshot, voters};
 use crate::wire::{Report, Request, Response};
 
-const ARBITER_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const ARBITER_PATIENCE: Duration = Duration::from_secs(10);
 /// How a founding with both voters is named to the arbiter.
 const BOTH: &str = "both voters";
 
@@ -83,9 +84,9 @@ pub(super) async fn founding(
     let stored = &latest.meta.last_membership;
     let pair = || voters(stored.membership()).map(|(id, node)| (id, &node.member.name));
     let both = BTreeSet::from_iter(pair().map(|(_, name)| name.clone()));
-    let Some(arbiter) = &shared.config.arbiter else {
+    if shared.config.arbiter.is_none() {
         return Ok(Founding { servers: both, is_whole: false });
-    };
+    }
     let all = &both | &latest.assigned.iter().map(|server| server.name.clone()).collect();
     let present = &all & &reports.keys().cloned().collect();
     let whole = pair()
@@ -97,7 +98,10 @@ pub(super) async fn founding(
         (false, _) => return Ok(Founding { servers: both, is_whole: false }),
     };
     let question = question(lane, latest, &proposal);
-    let ruling = settle(lane, arbiter(question.clone())).await?;
+    let ruling = settle(lane, home::ruling(shared, question.clone())).await?;
+    if ruling == NOT_HOME {
+        return Ok(Founding { servers: all, is_whole: false });
+    }
     if present != all {
         let others =
             rulings_of(shared, present.iter(), Question { proposal: ruling.clone(), ..question });
@@ -123,13 +127,14 @@ pub(super) async fn check_none_went_on(
     let empty = reports.iter().find(|(_, report)| report.last.is_none());
     let mut pair = voters(latest.meta.last_membership.membership());
     let gone = pair.find(|(_, node)| given_up.contains(&node.member.name));
-    let (Some(arbiter), Some((empty, _)), Some((id, node))) = (&shared.config.arbiter, empty, gone)
+    let (Some(_), Some((empty, _)), Some((id, node))) = (&shared.config.arbiter, empty, gone)
     else {
         return Ok(());
     };
     let question = question(lane, latest, BOTH);
-    if settle(lane, arbiter(question.clone())).await? == alone(id)
-        || rulings_of(shared, reports.keys(), question).await?.contains(&alone(id))
+    let may_have_gone_on = |ruling: &String| *ruling == alone(id) || ruling == NOT_HOME;
+    if may_have_gone_on(&settle(lane, home::ruling(shared, question.clone())).await?)
+        || rulings_of(shared, reports.keys(), question).await?.iter().any(may_have_gone_on)
     {
         return Err(Obstacle::Lost(format!(
             "the copy of lane {lane} on log server {empty} is empty, and {} may have committed \
@@ -142,15 +147,19 @@ pub(super) async fn check_none_went_on(
 }
 
 /// How a founding by this voter and the dropped server is named to the arbiter.
-fn alone(id: RaftId) -> String {
+pub(super) fn alone(id: RaftId) -> String {
     format!("only voter {id}")
+}
+
+/// What the pair of these voters is called. The lower id comes first.
+pub(super) fn name(lane: Lane, ids: impl IntoIterator<Item = RaftId>) -> String {
+    ids.into_iter().fold(format!("lane-{lane}"), |name, id| format!("{name}-{id:016x}"))
 }
 
 /// How to ask which founding of this pair was proposed first.
 fn question(lane: Lane, latest: &Snapshot, proposal: &str) -> Question {
     // The voters' logs may end in different memberships, as learners come and go, but of the same ids.
-    let pair = voters(latest.meta.last_membership.membership());
-    let name = pair.fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
+    let name = name(lane, voters(latest.meta.last_membership.membership()).map(|(id, _)| id));
     Question { lane, label: latest.label, name, proposal: proposal.into(), is_seconded: false }
 }
 

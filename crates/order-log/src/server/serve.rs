@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::copy::{Fate, LEASE, LaneCopy, Raft};
 use super::folder::Room;
+use super::home;
 use super::resume::{self, Obstacle};
 use super::{Shared, follower, subscription};
 use crate::client::check_servers;
@@ -215,9 +216,9 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
         }
         Request::HasLongMissed { name } if shared.has_long_missed(&name) => Ok(Response::Done),
         Request::HasLongMissed { name } => Err(format!("log server {name} was heard from lately")),
-        Request::Settle(question) => {
-            let arbiter = shared.config.arbiter.as_ref().ok_or("it has no arbiter")?;
-            arbiter(question).await.map(Response::Ruling)
+        Request::Settle(question) => home::ruling(shared, question).await.map(Response::Ruling),
+        Request::NoteHome { id, pair, proof } => {
+            home::agree(shared, id, &pair, proof).await.map(|()| Response::Done)
         }
         Request::Append { lane, record, terms } => {
             let copy = held(lane)?;

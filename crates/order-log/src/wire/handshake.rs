@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAGIC: [u8; 8] = *b"LDGRRAFT";
 /// Covers the frames and the messages in them. Every version starts with a hello of this shape.
-const VERSION: u64 = 7;
+const VERSION: u64 = 8;
 const WELCOME: u64 = 0;
 
 /// The verdicts from 1 up, in the order of the hello's words.

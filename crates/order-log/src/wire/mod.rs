@@ -118,6 +118,12 @@ pub(crate) enum Request {
     },
     /// Answered with the ruling of this server's own arbiter.
     Settle(Question),
+    /// The voter with this id notes its arbiter as the pair's home, if the leader has asked that one too.
+    NoteHome {
+        id: RaftId,
+        pair: String,
+        proof: Question,
+    },
 }
 
 /// The requests that a node needs a lane's leader for.

@@ -1,5 +1,7 @@
 //! A group of three drops a voter that has long been dead, and then bears a second fault.
 
+use std::os::unix::fs::symlink;
+use std::process::Command;
 use std::time::Duration;
 
 use ledgerline_order_log::LogStatus;
@@ -75,22 +77,56 @@ async fn a_voter_that_has_missed_a_move_of_the_arbiter_makes_no_majority_with_an
     returns_after_the_others_went_on(true).await;
 }
 
-/// An expected failure. The two see just what they would if the arbiter had never moved.
+/// Gives these servers a copy of the arbiter at their next start, which lacks all later rulings.
+fn move_arbiter(cluster: &Cluster, servers: &[usize]) {
+    let old = cluster.folder(0).with_file_name("rulings");
+    let new = old.with_file_name("moved-rulings");
+    std::fs::create_dir_all(&old).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&old, &new]).status().unwrap().success());
+    for &server in servers {
+        symlink(&new, cluster.folder(server).with_extension("rulings")).unwrap();
+    }
+}
+
+/// Whether a new record is committed soon.
+async fn commits(cluster: &Cluster, record: &'static str) -> bool {
+    tokio::time::timeout(A_WHILE * 8, append_and_read_all(cluster, record)).await.is_ok()
+}
+
+/// The last two servers see just what they would if the arbiter had never moved, and must go on. So
+/// the first two must not have gone on before them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a committed record is gone")]
 async fn a_server_that_returns_empty_to_the_old_arbiter_forks_no_lane() {
     let (mut cluster, load, _) = pair().await;
     drop(load);
-    cluster.kill(0);
-    cluster.start(2);
-    append_and_read_all(&cluster, "after the move").await;
+    move_arbiter(&cluster, &[1, 2]);
+    [0, 1].into_iter().for_each(|server| cluster.kill(server));
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    let is_committed = commits(&cluster, "after the move").await;
     cluster.kill(2);
     cluster.wipe(1);
-    // The old copy lacks the ruling by which those two went on.
-    std::fs::remove_dir_all(cluster.folder(0).with_file_name("rulings")).unwrap();
+    std::fs::remove_file(cluster.folder(1).with_extension("rulings")).unwrap();
     [0, 1].into_iter().for_each(|server| cluster.start(server));
     let records = append_and_read_all(&cluster, "after the return").await;
-    assert!(records.iter().any(|record| record == "after the move"), "a committed record is gone");
+    let is_kept = records.iter().any(|record| record == "after the move");
+    assert!(is_kept || !is_committed, "a committed record is gone");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_and_an_empty_server_fork_no_lane_at_an_arbiter_that_lacks_a_ruling() {
+    let (mut cluster, load, _) = pair().await;
+    drop(load);
+    move_arbiter(&cluster, &[0, 1]);
+    cluster.kill(0);
+    cluster.start(2);
+    append_and_read_all(&cluster, "without the first").await;
+    cluster.kill(2);
+    cluster.wipe(1);
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    assert!(!commits(&cluster, "too early").await, "the lane has forked");
+    cluster.start(2);
+    let records = append_and_read_all(&cluster, "after the return").await;
+    assert!(records.iter().any(|record| record == "without the first"));
 }
 
 /// Returns lane 0's records, once they include this one.
@@ -155,7 +191,9 @@ async fn a_dropped_server_that_returns_and_cannot_dial_the_leader_founds_no_grou
     cluster.start(2);
     tokio::time::sleep(A_WHILE * 4).await;
     let rulings = cluster.folder(2).with_file_name("rulings");
-    assert!(!rulings.exists(), "it asked the arbiter for leave to found a group");
+    let mut names = rulings.read_dir().unwrap().map(|ruling| ruling.unwrap().file_name());
+    let is_only_homes = names.all(|name| name.to_str().unwrap().contains("-home-"));
+    assert!(is_only_homes, "it asked the arbiter for leave to found a group");
     cluster.heal();
     cluster.order(2, crate::harness::Order::SyncMillis(1));
     load.check(&cluster).await;

@@ -56,11 +56,11 @@ async fn a_running_server_agrees_with_a_restarted_one_though_its_lane_has_missed
     let (running, restarted) = (site.start("a", OLD), site.start("b", NEW));
     site.edit("a", NEW);
     let label = claim(&restarted.store()).await;
-    assert_eq!(restarted.settle(&question(label, "first", "b's")).await.unwrap(), "b's");
-    assert_eq!(running.settle(&question(label, "first", "a's")).await.unwrap(), "b's");
-    assert_ne!(running.settle(&question(0, "first", "a's")).await.unwrap(), "a's");
-    assert_eq!(running.settle(&question(0, "second", "a's")).await.unwrap(), "a's");
-    assert_eq!(restarted.settle(&question(0, "second", "b's")).await.unwrap(), "a's");
+    assert_eq!(restarted.settle(&question(label, "first", "b's")).await.unwrap().proposal, "b's");
+    assert_eq!(running.settle(&question(label, "first", "a's")).await.unwrap().proposal, "b's");
+    assert_ne!(running.settle(&question(0, "first", "a's")).await.unwrap().proposal, "a's");
+    assert_eq!(running.settle(&question(0, "second", "a's")).await.unwrap().proposal, "a's");
+    assert_eq!(restarted.settle(&question(0, "second", "b's")).await.unwrap().proposal, "a's");
 }
 
 #[tokio::test]
@@ -77,7 +77,7 @@ async fn a_copy_that_was_left_settles_nothing_and_its_rulings_follow_the_server(
     site.edit("a", NEW);
     running.until_moved(|| Some(label)).await;
     assert_eq!(running.store().url(), restarted.store().url());
-    assert_eq!(restarted.settle(&question(0, "first", "b's")).await.unwrap(), "a's");
+    assert_eq!(restarted.settle(&question(0, "first", "b's")).await.unwrap().proposal, "a's");
 }
 
 #[tokio::test]
@@ -86,7 +86,10 @@ async fn a_server_with_the_old_address_still_tells_a_founder_of_the_rulings_ther
     let (stale, founder) = (site.start("a", OLD), site.start("b", NEW));
     stale.settle(&question(0, "first", "a's")).await.unwrap();
     let asked = question(claim(&founder.store()).await, "first", "b's");
-    assert_eq!(stale.settle(&Question { is_seconded: true, ..asked }).await.unwrap(), "a's");
+    assert_eq!(
+        stale.settle(&Question { is_seconded: true, ..asked }).await.unwrap().proposal,
+        "a's"
+    );
 }
 
 #[tokio::test]
@@ -97,6 +100,6 @@ async fn the_new_copy_allows_no_founding_on_a_log_that_has_missed_the_move() {
     old.settle(&question(before, "first", "a's")).await.unwrap();
     new.store().retire_label(0, before).await.unwrap();
     let asked = question(before, "first", "b's");
-    assert_ne!(new.settle(&asked).await.unwrap(), "b's");
-    assert_eq!(new.settle(&Question { lane: 1, ..asked }).await.unwrap(), "b's");
+    assert_ne!(new.settle(&asked).await.unwrap().proposal, "b's");
+    assert_eq!(new.settle(&Question { lane: 1, ..asked }).await.unwrap().proposal, "b's");
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_order_log::{Arbiter, Member, Question, Server, ServerConfig, Tls, Tuning};
+use ledgerline_order_log::{Arbiter, Member, Question, Ruling, Server, ServerConfig, Tls, Tuning};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -76,7 +76,9 @@ fn arbiter(dir: PathBuf) -> Arbiter {
     std::sync::Arc::new(move |Question { name, proposal, .. }| {
         _ = std::fs::create_dir(&dir);
         _ = std::os::unix::fs::symlink(proposal, dir.join(&name));
-        let ruling = std::fs::read_link(dir.join(name)).map(|it| it.display().to_string());
+        let address = xxhash_rust::xxh3::xxh3_64(dir.as_os_str().as_encoded_bytes());
+        let first = std::fs::read_link(dir.join(name));
+        let ruling = first.map(|first| Ruling { proposal: first.display().to_string(), address });
         Box::pin(std::future::ready(ruling.map_err(|error| error.to_string())))
     })
 }

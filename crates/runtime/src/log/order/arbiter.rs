@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_order_log::{Label, Question};
+use ledgerline_order_log::{Label, Question, Ruling};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -65,7 +65,7 @@ impl ArbiterStore {
     }
 
     /// The first proposal that was made for a founding.
-    pub async fn settle(&self, question: &Question) -> Result<String> {
+    pub async fn settle(&self, question: &Question) -> Result<Ruling> {
         let &Question { lane, label, ref name, ref proposal, is_seconded } = question;
         let in_use = self.in_use.lock().clone();
         let found = self.find_move(&in_use, label).await?;
@@ -73,11 +73,16 @@ impl ArbiterStore {
             Move::Announced(next) | Move::Done(next) => next,
             Move::None | Move::Unnamed(_) => &in_use,
         };
+        let address = match &found {
+            // Two copies that must both consent are another arbiter than either.
+            Move::Announced(next) => in_use.store.address().rotate_left(1) ^ next.store.address(),
+            _ => newest.store.address(),
+        };
         // The ruling by which the lane went on may be in the other copy alone.
         if newest.store.is_label_retired(lane, label).await? {
-            return Ok(NO_AGREEMENT.into());
+            return Ok(Ruling { proposal: NO_AGREEMENT.into(), address });
         }
-        Ok(match found {
+        let proposal = match found {
             Move::Unnamed(warning) if !is_seconded => bail!(warning),
             Move::None | Move::Unnamed(_) => in_use.store.settle_founding(name, proposal).await?,
             Move::Done(next) => next.store.settle_founding(name, proposal).await?,
@@ -86,7 +91,8 @@ impl ArbiterStore {
                 let agrees = next.store.settle_founding(name, &ruling).await? == ruling;
                 if agrees { ruling } else { NO_AGREEMENT.into() }
             }
-        })
+        };
+        Ok(Ruling { proposal, address })
     }
 
     /// Returns once [`Self::store`] is another copy.

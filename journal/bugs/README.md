@@ -420,3 +420,5 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A resize was approved though its nodes could not reach each other](wrong-mesh-address-stalls-a-resize.md)
 - [A resize parted two replicas that could not reach each other](resize-parts-unlinked-replicas.md)
 - [`Harness` passed a handler that read the clock](harness-misses-a-clock.md)
+- [One node's old file created the order log on one disk](one-old-file-creates-the-log.md)
+- [A node that was only paused could be given up](a-paused-node-was-given-up.md)

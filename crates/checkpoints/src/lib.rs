@@ -11,6 +11,7 @@
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
 //! final.json     only once the ledger has ended, and its results are published
 //! order-log.json the current log servers, once the lanes exist on them
+//! planned-log-servers.json those that the lanes are to be created on
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers

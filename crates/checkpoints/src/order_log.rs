@@ -6,10 +6,12 @@
 //! Each change of the servers takes the next revision by a conditional create, so a command learns
 //! when another has overtaken it. The mark then gets a copy, which only saves readers a search.
 
-use ledgerline_config::LogServers;
+use ledgerline_config::{Config, LogServers};
 use ledgerline_protocol::Epoch;
 
 use super::{CONFIGURATIONS, CheckpointStore, ORDER_LOG, Result, document};
+
+const PLANNED: &str = "planned-log-servers.json";
 
 fn revision_path(revision: u64) -> String {
     format!("{CONFIGURATIONS}/{revision:010}.log-servers.json")
@@ -26,6 +28,17 @@ impl CheckpointStore {
             servers = later;
         }
         Ok(Some(servers))
+    }
+
+    /// The servers that the ledger's creator had in its file, unless that listed none or was of an
+    /// earlier release. They count only until the order log is created.
+    pub async fn planned_log_servers(&self) -> Result<Option<LogServers>> {
+        Ok(self.objects.find(PLANNED).await?.flatten())
+    }
+
+    pub(super) async fn plan_log_servers(&self, file: &Config) -> Result<()> {
+        let planned = (!file.log_servers.is_empty()).then(|| LogServers::listed_in(file));
+        self.objects.put(PLANNED, document::encode(&planned)).await
     }
 
     /// Whether this is a cluster whose nodes have run. If the mark is lost, a checkpoint shows

@@ -20,12 +20,14 @@ impl CheckpointStore {
         Ok(self.newest_settings().await?.1)
     }
 
-    /// Records the settings of a ledger that is being created here, and whose nodes will have `file`.
+    /// Records the settings and log servers of a ledger that is being created here, and whose nodes will
+    /// have `file`.
     pub async fn begin_settings(&self, settings: LedgerSettings, file: &Config) -> Result<()> {
         // A rival creator may have finished, and its ledger keeps its own.
         if self.identity().await?.is_some() {
             return Ok(());
         }
+        self.plan_log_servers(file).await?;
         for SettingChange { name, from, to, .. } in file.ledger_settings().changes_to(&settings) {
             tracing::info!("the new ledger inherits `{name}`, which is {to} and not {from}");
         }

@@ -72,6 +72,12 @@ pub struct LogServers {
 }
 
 impl LogServers {
+    /// Those of an order log that is created from this file.
+    pub fn listed_in(file: &Config) -> LogServers {
+        let replication = Some(file.log_replication());
+        LogServers { current: file.log_servers.clone(), replication, ..LogServers::default() }
+    }
+
     /// Makes these the current servers.
     pub fn replace(&mut self, servers: Vec<LogServerConfig>) {
         let before = std::mem::replace(&mut self.current, servers);

@@ -447,3 +447,23 @@ fn dead_and_paused_nodes_do_not_hold_up_a_snapshot() {
     assert!(exported >= cluster.acknowledged.len());
     assert_eq!(cluster.exported(), exported, "an idle ledger can be exported again");
 }
+
+#[test]
+fn a_node_with_another_list_than_init_had_creates_no_order_log_until_that_is_applied() {
+    let mut cluster = Cluster::new();
+    cluster.write(&["log0"], &[0, 0]);
+    cluster.start(&["node0"]);
+    cluster.never("an old file has created the log", |cluster| {
+        cluster.root.path().join("log0/lane-0").exists()
+    });
+    assert!(cluster.run("order-log apply").unwrap_err().contains("only copy"));
+
+    let changed = ["log0", "log1", "log3"];
+    cluster.write(&changed, &[0, 0]);
+    cluster.start(&["log3", "node1"]);
+    cluster.run("order-log apply").unwrap();
+    cluster.kill(&["log2"]);
+    cluster.takes_events();
+    cluster.becomes_healthy();
+    assert!(changed.iter().all(|name| cluster.lanes_counted_in(name) > 0));
+}

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::log::order::{self, Recovery};
@@ -38,6 +38,10 @@ pub enum OrderLog {
         /// only that node's disk remembers of the order log.
         #[arg(long, value_name = "NAME", group = "terms")]
         without: Vec<String>,
+        /// Your word that each node named with `--without` is stopped, and not just paused or cut off.
+        /// Such a node could later answer from batches that the ledger has given up.
+        #[arg(long, requires = "without")]
+        node_stopped: bool,
         /// Makes lanes without a majority go on from their best copy, and accepts that results which
         /// neither Kafka nor a checkpoint holds may be lost or changed, though clients have seen them.
         /// Stop the nodes first, and any log server that is not to take part.
@@ -50,8 +54,8 @@ impl OrderLog {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
             OrderLog::Apply { config } => apply(&config).await,
-            OrderLog::Recover { config, without, .. } if !without.is_empty() => {
-                go_on_without(&config, &without).await
+            OrderLog::Recover { config, without, node_stopped, .. } if !without.is_empty() => {
+                go_on_without(&config, &without, node_stopped).await
             }
             OrderLog::Recover { config, accept_data_loss, .. } => {
                 recover(&config, &application, accept_data_loss).await
@@ -73,7 +77,7 @@ fn print_servers(config: &Config) {
     println!("Each lane is held by {} of {}.", config.log_replication(), names.join(", "));
 }
 
-async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
+async fn go_on_without(file: &Path, names: &[String], are_nodes_stopped: bool) -> Result<()> {
     let config = Config::load(file)?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     let configuration = checkpoint_store.current_identity().await?.configuration;
@@ -81,6 +85,13 @@ async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
         .iter()
         .cloned()
         .partition(|name| configuration.id_of(name).is_some() && config.log_server(name).is_err());
+    ensure!(
+        nodes.is_empty() || are_nodes_stopped,
+        "node {} may only be paused or cut off, and could then answer from batches that the ledger \
+         has given up. Nothing was given up. See to it that its process has ended, or that its \
+         machine is off, and pass --node-stopped",
+        nodes.join(" and ")
+    );
     if !servers.is_empty() {
         go_on_without_servers(&config, &checkpoint_store, &servers).await?;
     }

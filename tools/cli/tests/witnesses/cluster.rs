@@ -103,7 +103,10 @@ impl Cluster {
     }
 
     pub fn give_up(&self, node: &str) -> Result<String, String> {
-        self.run(&format!("order-log recover {CONFIG} --without {node}"))
+        let recover = format!("order-log recover {CONFIG} --without {node}");
+        let refusal = self.run(&recover).unwrap_err();
+        assert!(refusal.contains("pass --node-stopped"), "{refusal}");
+        self.run(&format!("{recover} --node-stopped"))
     }
 
     pub fn config(&self) -> Config {

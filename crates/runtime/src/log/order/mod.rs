@@ -6,6 +6,7 @@
 
 mod arbiter;
 mod clocks;
+mod creation;
 mod halted;
 mod judge;
 mod last_read;
@@ -27,12 +28,10 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LogServers};
+use ledgerline_checkpoints::patiently;
 use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
-use ledgerline_order_log::{Client, ClockReadings, Plan};
+use ledgerline_order_log::{Client, ClockReadings};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
 pub use ledgerline_support::packing::{Packer, Unpacker};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
@@ -56,9 +55,6 @@ use super::cluster::Setup;
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
 const MAX_QUEUED_BATCHES: usize = 32;
-/// How long to wait for every log server of a new ledger before saying which are missing.
-const CREATE_PATIENCE: Duration = Duration::from_secs(5);
-const CREATE_RETRY: Duration = Duration::from_millis(200);
 const TRIM_RETRY: Duration = Duration::from_secs(5);
 
 /// The lanes of one shard.
@@ -90,7 +86,7 @@ impl OrderLog {
     pub(super) async fn start(setup: &Arc<Setup>, tasks: &mut Tasks) -> Result<OrderLog> {
         let Setup { config, identity, own, shard, checkpoint_store, .. } = &**setup;
         let client = config.log_client(identity.ledger)?;
-        find_or_create(&client, config, identity, checkpoint_store).await?;
+        creation::find_or_create(&client, config, identity, checkpoint_store).await?;
         let (follower, listed, store) =
             (client.clone(), config.log_servers.clone(), checkpoint_store.clone());
         tasks.spawn(async move {
@@ -283,26 +279,6 @@ impl OrderLog {
             .chain(elsewhere.into_iter().map(|node| store_copies::alert(&self.store_url, node)))
             .chain(moved)
     }
-}
-
-async fn find_or_create(
-    client: &Client,
-    config: &Config,
-    identity: &Identity,
-    checkpoint_store: &CheckpointStore,
-) -> Result<()> {
-    let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes_ever() };
-    let mut servers = LogServers::default();
-    servers.replace(config.log_servers.clone());
-    servers.replication = Some(plan.group_size);
-    while patiently(|| checkpoint_store.log_servers()).await?.is_none() {
-        match client.create(&plan, CREATE_PATIENCE).await {
-            Ok(()) => return patiently(|| checkpoint_store.mark_order_log(&servers)).await,
-            Err(error) => tracing::warn!("waiting to create the order log: {error}"),
-        }
-        tokio::time::sleep(CREATE_RETRY).await;
-    }
-    Ok(())
 }
 
 /// Compresses off the engine's thread, and keeps the batches in order.

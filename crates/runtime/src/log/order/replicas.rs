@@ -108,8 +108,8 @@ pub(super) fn waiting_for(nodes: &[String], is_store_split: bool) -> String {
     format!(
         "the order log has resumed after a restart of its servers, and takes no events until node {} \
          has checked it, as only a node's disk may show that batches are lost. Start that node, on \
-         an empty folder if its disk is lost. If it is gone for good, run `order-log recover \
-         --without {}`",
+         an empty folder if its disk is lost. If it is gone for good, see to it that it is \
+         stopped, and run `order-log recover --without {} --node-stopped`",
         nodes.join(" and "),
         nodes.join(" --without ")
     )
@@ -149,7 +149,8 @@ pub(crate) async fn stand_down(
     Ok(())
 }
 
-/// Lets lanes resume without hearing this node, until it runs again.
+/// Lets lanes resume without hearing this node, until it runs again. It must be stopped, since one
+/// that is only paused could go on with old log servers.
 pub async fn go_on_without_node(
     config: &Config,
     store: &CheckpointStore,

@@ -56,7 +56,7 @@ pub async fn follow_servers(
     }
 }
 
-/// Moves the lanes, so that exactly the servers in `config` hold them.
+/// Moves the lanes, so that exactly the servers in `config` hold them. It creates those of a new ledger.
 pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
     let replication = config.log_replication();
     ensure!(
@@ -65,6 +65,12 @@ pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
          order log. List every server that is to stay, or for a trial set `replication = 1` under \
          [order_log]"
     );
+    if !store.has_used_log_servers().await? {
+        config.check_zones()?;
+        let identity = store.current_identity().await?;
+        let (client, listed) = (config.log_client(identity.ledger)?, LogServers::listed_in(config));
+        super::creation::create(&client, &listed, &identity, store, ADD_PATIENCE).await?;
+    }
     let (client, mut servers) = connect_as_listed(config, store).await?;
     let config = &Config { log_servers: servers.with_zones(&config.log_servers), ..config.clone() };
     config.check_zones()?;

@@ -194,7 +194,7 @@ impl TestCluster {
 
     /// Freezes a broker.
     pub fn pause_broker(&self, id: usize) {
-        running(self.broker(id)).pause();
+        running(self.broker(id)).pause_and_wait();
     }
 
     /// Lets a paused broker go on.

@@ -7,7 +7,6 @@
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -44,9 +43,18 @@ impl Process {
         matching(ProcessesToUpdate::Some(&[Pid::from_u32(self.pid)]), &self.signature).is_some()
     }
 
-    /// Freezes it.
+    /// Freezes it. Its threads go on until one of them gets a core and takes the signal.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
+    }
+
+    /// Freezes it, and returns only once it can answer nothing more.
+    pub fn pause_and_wait(&self) {
+        self.pause();
+        let deadline = Instant::now() + KILL_PATIENCE;
+        while self.has_yet_to_stop() && Instant::now() < deadline {
+            sleep(Duration::from_millis(1));
+        }
     }
 
     /// Lets it go on, if it was paused.
@@ -75,11 +83,21 @@ impl Process {
 
     /// Whether it is still ending. Only Linux says.
     fn has_threads_left(&self) -> bool {
-        let folder = PathBuf::from(format!("/proc/{}", self.pid));
-        let is_ending = fs::read(folder.join("cmdline")).is_ok_and(|line| line.is_empty());
-        let threads = fs::read_dir(folder.join("task")).into_iter().flatten().flatten();
-        let mut states = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
-        is_ending && states.any(|stat| !stat.contains(") Z "))
+        let command_line = fs::read(format!("/proc/{}/cmdline", self.pid));
+        let is_ending = command_line.is_ok_and(|line| line.is_empty());
+        is_ending && self.thread_states().any(|stat| !stat.contains(") Z "))
+    }
+
+    /// Whether it is alive, and none of its threads is stopped. Only Linux says.
+    fn has_yet_to_stop(&self) -> bool {
+        let is_stopped = |stat: String| stat.contains(") T ") || stat.contains(") t ");
+        cfg!(target_os = "linux") && !self.thread_states().any(is_stopped) && self.is_alive()
+    }
+
+    /// The `stat` file of each thread.
+    fn thread_states(&self) -> impl Iterator<Item = String> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
     }
 
     fn wait_for_exit(&self, patience: Duration) {
@@ -140,5 +158,31 @@ impl Drop for Reaper {
     fn drop(&mut self) {
         // Waiting closes the shell's standard input first.
         let _ = self.shell.wait();
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_has_stopped_once_its_pause_has_been_waited_for() {
+        let reaper = Reaper::start().unwrap();
+        let seconds = format!("600.{}", std::process::id());
+        let mut command = Command::new("sleep");
+        reaper.adopt(command.arg(&seconds));
+        let mut child = command.spawn().unwrap();
+        let process = Process { pid: child.id(), signature: vec![seconds.into()] };
+        while !process.is_alive() {
+            sleep(POLL_INTERVAL);
+        }
+        for _ in 0..200 {
+            process.pause_and_wait();
+            let stat = fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap();
+            assert!(stat.contains(") T "), "{stat}");
+            process.resume();
+        }
+        process.kill();
+        child.wait().unwrap();
     }
 }

@@ -24,7 +24,7 @@ TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 WORKSPACE = ["--release", "--locked", "--workspace"]
 PROGRESS_INTERVAL_S = 120
 # Each takes every core, but ends with a few long seeds.
-SIMULATIONS_AT_ONCE = 3
+SIMULATIONS_AT_ONCE = 2
 
 # The fast check compiles the workspace incrementally and with little optimisation. It shares the dependencies with
 # the usual build, and its binaries go to a folder of their own, so that they never replace a release's.
@@ -125,7 +125,9 @@ class Check:
 
         if not shutil.which("go"):
             self.runner.say("skipped: the settings for franz-go, as Go is not installed")
-        if not self.build(Job("build", ["cargo", "build", *WORKSPACE, "--all-targets", "--timings"]), take):
+        # `--all-targets` would also compile as benchmarks the binaries that have no tests.
+        command = ["cargo", "build", *WORKSPACE, "--lib", "--bins", "--tests", "--examples", "--timings"]
+        if not self.build(Job("build", command), take):
             return
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
         self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))

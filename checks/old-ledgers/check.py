@@ -20,11 +20,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import features
+import scopes
 import small_examples
-from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, vectors
+from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, tables, vectors
 
 # The upgrade steps of CHANGELOG.md, as flags of the first start.
-FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": [], "0.2.0": []}
+FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": [], "0.2.0": [], "b4edeaf4": []}
 PORT_BLOCK = 8
 
 
@@ -44,10 +45,6 @@ def reserve_ports(count: int) -> int:
             for lock in held:
                 os.close(lock)
     raise RuntimeError("there are no free ports")
-
-
-def tables(folder: Path) -> dict[str, list[str]]:
-    return {file.name: sorted(file.read_text().splitlines()) for file in folder.glob("*.csv")}
 
 
 def check_answers(ledger: Ledger, answers: list[str]) -> None:
@@ -88,6 +85,9 @@ def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
     try:
         if binary.name in small_examples.EXAMPLES:
             small_examples.check(ledger, sent, site)
+            return
+        if binary.name == "desk":
+            scopes.check(ledger, sent, site)
             return
         if example:
             features.check(ledger, copy, site)

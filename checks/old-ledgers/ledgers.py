@@ -32,6 +32,10 @@ def vectors() -> list[Json]:
     return [vector for vector in map(json.loads, lines) if vector["value"]]
 
 
+def tables(folder: Path) -> dict[str, list[str]]:
+    return {file.name: sorted(file.read_text().splitlines()) for file in folder.glob("*.csv")}
+
+
 def wait_until(what: str, holds: Callable[[], bool]) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not holds():
@@ -87,15 +91,19 @@ class Ledger:
 
     def post(self, number: int, vector: Json) -> str:
         """Posts a vector under a key of its own, and returns the answer's text."""
-        url = f"http://{self.http}/v1/streams/{vector['topic']}/events"
-        request = urllib.request.Request(url, vector["value"].encode(), {"Idempotency-Key": f"vector-{number}"})
+        return self.request(f"streams/{vector['topic']}/events", vector["value"], f"vector-{number}")
+
+    def request(self, path: str, body: str | None = None, key: str | None = None) -> str:
+        """The text of the answer, for which it asks again while the ledger is overloaded or unavailable."""
+        headers = {"Idempotency-Key": key} if key else {}
+        request = urllib.request.Request(f"http://{self.http}/v1/{path}", None if body is None else body.encode(), headers)
         deadline = time.monotonic() + PATIENCE_S
         while True:
             try:
                 with urllib.request.urlopen(request, timeout=PATIENCE_S) as answer:
                     return str(answer.read().decode())
             except urllib.error.HTTPError as error:
-                assert error.code in (503, 504) and time.monotonic() < deadline, error.read()
+                assert error.code in (429, 503, 504) and time.monotonic() < deadline, error.read()
                 time.sleep(0.2)
 
     def is_posted(self, number: int) -> bool:

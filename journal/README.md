@@ -55,6 +55,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
+- [reused-ids](reused-ids.md): an id that came again with other values answered `applied`; comparing values so that no honest retry fails.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
 - [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.

@@ -158,7 +158,8 @@ class Judge:
     def outcomes(self) -> Faults:
         for answer, outcome in self.record.outcomes:
             self.counts["outcomes"] += 1
-            if outcome != {name: value for name, value in answer.items() if name not in ("epoch", "position", "repeat", "body_differs")}:
+            first = self.model.outcomes[answer["id"]][1] if answer.get("reason") == "id_reused" else with_millis(answer)
+            if with_millis(outcome) != {name: value for name, value in first.items() if name not in ("epoch", "position", "repeat", "body_differs")}:
                 yield f"the look-up of {answer} gave {outcome}"
 
     def own_topics(self) -> Faults:

@@ -177,8 +177,10 @@ class Cards(Model):
         name = "{card}-{hold}-{action}".format(**event)
         if name in self.outcomes:
             first, result = self.outcomes[name]
-            return result | {"repeat": True} | ({"body_differs": True} if first != value else {})
-        self.outcomes[name] = (value, {"id": name} | self.act(event, now_ms))
+            if first != event:
+                return {"id": name} | rejected("id_reused") | {"repeat": True, "body_differs": True}
+            return result | {"repeat": True}
+        self.outcomes[name] = (event, {"id": name} | self.act(event, now_ms))
         return self.outcomes[name][1]
 
     def pay(self, event: dict, timer: str) -> dict:

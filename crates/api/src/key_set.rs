@@ -9,6 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::erased::likeness::Likeness;
 use crate::erased::timers::Trigger;
 use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema, table_of, table_scope};
 use crate::rules::Rules;
@@ -297,7 +298,7 @@ impl<'a> PackedKeys<'a> {
     /// Passes over the keys that are left, and returns the rules that the event was declared by.
     #[inline]
     pub fn rules(&mut self) -> Rules {
-        self.take_trigger();
+        self.take_likeness();
         match self.0.first().map(|end| end & RULES_MASK) {
             Some(0) => Rules::First,
             Some(OF_SECOND_RULES) => Rules::Second,
@@ -324,9 +325,18 @@ impl<'a> PackedKeys<'a> {
         Some(trigger)
     }
 
+    /// Passes over the keys that are left and the trigger, and takes the likeness that may follow.
+    #[inline]
+    pub(crate) fn take_likeness(&mut self) -> Option<Likeness<'a>> {
+        self.take_trigger();
+        let likeness;
+        (likeness, self.0) = Likeness::read(self.0)?;
+        Some(likeness)
+    }
+
     #[inline]
     fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
-        self.take_trigger();
+        self.take_likeness();
         let (end, rest) = self.0.split_first()?;
         match end & !RULES_MASK {
             END => Some((Metadata::NONE, rest)),

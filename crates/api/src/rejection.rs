@@ -33,6 +33,9 @@ impl Rejection {
     pub const ENCODING_FAILED: &'static str = "encoding_failed";
     /// The event would have left two rows with one value of a [unique](crate::Index::unique) index.
     pub const NOT_UNIQUE: &'static str = "not_unique";
+    /// An earlier event with other values has used this id, in a stream that runs each id
+    /// [once](crate::ApplicationBuilder::once_per_id). This one has not run.
+    pub const ID_REUSED: &'static str = "id_reused";
     /// A timer was moved or cancelled just before its event would have run. The event has not run.
     pub const TIMER_WITHDRAWN: &'static str = "timer_withdrawn";
 

@@ -48,6 +48,11 @@ impl<'a> SourceRecord<'a> {
         SourceRecord { whole, seen: Cell::new(None) }
     }
 
+    /// The key, which does not count as looked at.
+    pub(crate) fn key_unseen(&self) -> Option<&'a [u8]> {
+        self.whole.key
+    }
+
     /// The parts that were looked at, if any were.
     #[inline]
     pub(crate) fn seen(&self) -> Option<Metadata<'a>> {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_api::erased::{Declaration, Effects, EventPayload, Outcome, StreamId};
-use ledgerline_api::erased::{MAX_KEYS, MAX_RESULT_BYTES};
+use ledgerline_api::erased::{MAX_KEYS, MAX_RESULT_BYTES, Rules};
 use ledgerline_api::{Application, ApplicationBuilder, Event, Harness, Keys, Rejection};
-use ledgerline_api::{Table, Transaction};
+use ledgerline_api::{Codec, Table, Transaction};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,168 @@ fn repeat_of(mut result: Value) -> Value {
     result
 }
 
+fn reuse_of(id: &str) -> Value {
+    json!({"id": id, "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true})
+}
+
+/// What `second` is told after `first`: `same`, `alike` if it gets the first outcome with
+/// `body_differs`, or `reused`.
+fn verdict(first: &str, second: &str) -> &'static str {
+    let mut ledger = ledger();
+    let mut repeat = repeat_of(ledger.send("adds", first));
+    assert_eq!(repeat["status"], "applied", "{first}");
+    let total_before = total(&ledger);
+    let answer = ledger.send("adds", second);
+    assert_eq!((ledger.send("adds", first), total(&ledger)), (repeat.clone(), total_before));
+    if answer == repeat {
+        return "same";
+    }
+    repeat["body_differs"] = true.into();
+    if answer == repeat {
+        return "alike";
+    }
+    assert_eq!(answer, reuse_of("a"));
+    "reused"
+}
+
+#[test]
+fn an_id_is_rejected_as_reused_only_if_a_value_that_the_stream_reads_differs() {
+    let first =
+        r#"{"id":"a","amount":100,"says":{"to":"é","rate":1.5,"legs":[1,2],"fee":"0.10"},"try":1}"#;
+    for (old, new, expected) in [
+        (",", " ,\r\n\t", "same"),
+        (r#""id":"a","amount":100"#, r#""amount":100,"id":"a""#, "same"),
+        (r#""to":"é","rate":1.5"#, r#""rate":1.5,"to":"é""#, "same"),
+        ("é", r"\u00e9", "same"),
+        ("1.5", "15.00e-1", "same"),
+        ("{", "\u{feff}{", "same"),
+        (r#""try""#, r#""note":null,"try""#, "same"),
+        (r#""try":1"#, r#""try":2"#, "alike"),
+        (r#","try":1"#, "", "alike"),
+        (r#""try""#, r#""trace":"x","try""#, "alike"),
+        (r#""try""#, r#""fails":"","keys":0,"try""#, "alike"),
+        (r#""0.10""#, r#""0.1""#, "alike"),
+        (r#""0.10""#, "0.1", "alike"),
+        ("100", "999", "reused"),
+        ("100", "-100", "reused"),
+        (r#""amount":100,"#, "", "reused"),
+        (r#""amount":100"#, r#""keys":100"#, "reused"),
+        (r#""try""#, r#""keys":1,"try""#, "reused"),
+        ("1.5", "1.50000000000000000001", "reused"),
+        ("[1,2]", "[2,1]", "reused"),
+        ("[1,2]", "[1,2,0]", "reused"),
+        ("[1,2]", "[[1],2]", "reused"),
+        (r#""0.10""#, r#""00.10""#, "reused"),
+        ("é", "e", "reused"),
+    ] {
+        let second = first.replacen(old, new, 1);
+        assert_eq!(verdict(first, &second), expected, "{second}");
+    }
+    for held in ["0", "null"] {
+        let variant = |name: &str| format!(r#"{{"id":"a","says":{{"of":{{"{name}":{held}}}}}}}"#);
+        assert_eq!(verdict(&variant("Card"), &variant("Wallet")), "reused");
+    }
+}
+
+#[test]
+fn an_event_with_very_many_members_or_the_largest_result_is_still_told_from_another() {
+    let unread: String = (0..1000).map(|number| format!(r#""m{number}":1,"#)).collect();
+    let longest = "x".repeat(MAX_RESULT_BYTES - r#""status":"applied","output":"""#.len());
+    for members in [unread, format!(r#""says":"{longest}","#)] {
+        let first = format!(r#"{{{members}"id":"a","amount":1}}"#);
+        assert_eq!(verdict(&first, &format!(r#"{{"amount":1, {members}"id":"a"}}"#)), "same");
+        assert_eq!(verdict(&first, &format!(r#"{{{members}"id":"a","amount":2}}"#)), "reused");
+    }
+}
+
+/// Runs an event of id `a` on that id's row, and returns its result and the row that it writes.
+fn run_by(
+    application: &Application,
+    rules: Rules,
+    event: &str,
+    row: Option<&[u8]>,
+) -> (String, Option<Vec<u8>>) {
+    let mut declaration = Declaration::default();
+    let mut effects = Effects::default();
+    declaration.rules = rules;
+    application.declare(StreamId(0), EventPayload::Value(event.as_bytes()), &mut declaration);
+    let rows = |index| row.filter(|_| index == 1);
+    application.apply(StreamId(0), declaration.packed(), 2, &rows, &mut effects);
+    let written = effects.writes().find(|(index, _)| *index == 1);
+    (effects.outcome().read().unwrap().members(), written.map(|(_, row)| row.unwrap().to_vec()))
+}
+
+#[test]
+fn an_id_that_was_stored_with_a_hash_of_its_bytes_keeps_its_answers() {
+    let application = streams(1).once_per_id("adds", MINUTE).build().unwrap();
+    let first = r#"{"id":"a","amount":100}"#;
+    let (_, row) = run_by(&application, Rules::Second, first, None);
+    assert_eq!(row.as_ref().unwrap()[0], 1, "the row's format");
+    let same = r#""status":"applied","repeat":true,"total":100"#;
+    let other = r#""status":"applied","repeat":true,"body_differs":true,"total":100"#;
+    for rules in [Rules::Second, Rules::Third] {
+        let answer = |event: &str| run_by(&application, rules, event, row.as_deref()).0;
+        assert_eq!(answer(first), same);
+        assert_eq!(answer(&first.replace(',', ", ")), other);
+        assert_eq!(answer(&first.replace("100", "999")), other);
+    }
+}
+
+/// Reads `ID,AMOUNT`, and packs it with `.0` between the two.
+struct Commas(&'static str);
+
+impl Codec<Add> for Commas {
+    fn parse(&self, value: &[u8]) -> Result<Add, Rejection> {
+        let (id, amount) = str::from_utf8(value).unwrap().split_once(',').unwrap();
+        Ok(Add { id: Some(id.into()), amount: amount.trim().parse().unwrap(), ..Add::default() })
+    }
+
+    fn pack(&self, event: &Add, _: &[u8], packed: &mut Vec<u8>) {
+        packed.extend(format!("{}{}{}", event.id.as_ref().unwrap(), self.0, event.amount).bytes());
+    }
+}
+
+#[test]
+fn a_codec_may_read_two_spellings_as_one_event_and_a_deploy_may_change_what_it_packs() {
+    let build = |separator| {
+        let streams = Application::builder("pots", 1).table(POTS);
+        let streams = streams.stream_with("adds", 1, Commas(separator));
+        streams.once_per_id("adds", MINUTE).build().unwrap()
+    };
+    let (before, after) = (build(","), build(",  "));
+    let (_, row) = run_by(&before, Rules::Third, "a,100", None);
+    let answer = |application, event| run_by(application, Rules::Third, event, row.as_deref()).0;
+    let same = r#""status":"applied","repeat":true,"total":100"#;
+    assert_eq!([answer(&before, "a, +100"), answer(&after, "a,100")], [same; 2]);
+    assert!(answer(&before, "a,999").contains("id_reused"));
+}
+
+#[test]
+fn a_stored_outcome_does_not_depend_on_which_members_the_build_reads() {
+    #[derive(Deserialize)]
+    struct Narrow {
+        id: String,
+    }
+    impl Event for Narrow {
+        type Output = Value;
+        fn id(&self) -> Option<impl std::fmt::Display> {
+            Some(&self.id)
+        }
+        fn declare(&self, keys: &mut Keys) {
+            keys.read_write(POTS, &0);
+        }
+        fn apply(&self, _: &mut Transaction) -> Result<Value, Rejection> {
+            Ok(json!({"total": 7}))
+        }
+    }
+    let narrow = Application::builder("pots", 1).table(POTS).stream::<Narrow>("adds", 1);
+    let [narrow, wide] = [narrow, streams(1)].map(|builder| {
+        let application = builder.once_per_id("adds", MINUTE).build().unwrap();
+        run_by(&application, Rules::Third, r#"{"id":"a","amount":7}"#, None).1.unwrap()
+    });
+    assert_eq!(narrow, wide);
+}
+
 #[test]
 fn a_repeat_gets_the_first_outcome_until_the_window_from_the_first_has_passed() {
     let (mut ledger, event) = (ledger(), json!({"id": "a", "amount": 5}));
@@ -117,16 +279,14 @@ fn every_rejection_of_an_event_with_an_id_is_final_whatever_body_comes_under_tha
         send(&mut ledger, json!({"amount": 100}));
         assert_eq!(send(&mut ledger, event.clone()), repeat_of(first.clone()));
 
-        let mut other = send(&mut ledger, json!({"id": "a", "amount": 7}));
-        assert_eq!(other.as_object_mut().unwrap().remove("body_differs"), Some(true.into()));
-        assert_eq!(other, repeat_of(first));
+        assert_eq!(send(&mut ledger, json!({"id": "a", "amount": 7})), reuse_of("a"));
+        assert_eq!(ledger.outcome("adds", "a"), Some(first));
         assert_eq!(total(&ledger), 100 + i64::from(reason == "kept"));
 
-        // Nor does an event that cannot run hide that its id was applied.
+        // Nor does an event that cannot run hide that its id was used.
         send(&mut ledger, json!({"id": "b", "says": {}}));
         event["id"] = "b".into();
-        let marked = json!({"id": "b", "status": "applied", "repeat": true, "body_differs": true});
-        assert_eq!(send(&mut ledger, event), marked);
+        assert_eq!(send(&mut ledger, event), reuse_of("b"));
     }
 }
 
@@ -135,10 +295,10 @@ fn events_that_cannot_be_declared_are_told_apart_by_their_bodies() {
     for mut event in [json!({"fails": "in declare"}), json!({"keys": MAX_KEYS - 1})] {
         let mut ledger = ledger();
         event["id"] = "a".into();
-        let mut repeat = repeat_of(send(&mut ledger, event.clone()));
+        let repeat = repeat_of(send(&mut ledger, event.clone()));
         assert_eq!(send(&mut ledger, event.clone()), repeat);
-        (event["amount"], repeat["body_differs"]) = (7.into(), true.into());
-        assert_eq!(send(&mut ledger, event), repeat);
+        event["amount"] = 7.into();
+        assert_eq!(send(&mut ledger, event), reuse_of("a"));
     }
 }
 
@@ -149,6 +309,7 @@ fn an_older_batch_keeps_the_digest_of_the_rejection_which_a_new_copy_still_match
         let event = json!({"id": "a", "keys": MAX_KEYS, "amount": amount}).to_string();
         let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
         declaration.digests_rejections = digests_rejections;
+        declaration.rules = if digests_rejections { Rules::First } else { Rules::Second };
         application.declare(StreamId(0), EventPayload::Value(event.as_bytes()), &mut declaration);
         application.apply(StreamId(0), declaration.packed(), 1, &|_| row, &mut effects);
         let differs = effects.outcome().read().unwrap().members().contains("body_differs");
@@ -218,7 +379,9 @@ fn the_largest_result_is_remembered_and_no_output_passes_for_a_mark() {
 fn a_file_of_outcomes_is_loaded_only_if_its_results_would_be_json() {
     let header = "id,format,digest,applied,reason,fields";
     let mut ledger = ledger();
-    for row in ["a,2,0,true,,", "a,1,0,true,,\"total\":", "a,1,0,true,, "] {
+    for row in
+        ["a,4,0,true,,", "a,3,0,true,,\"total\":3", "a,1,0,true,,\"total\":", "a,1,0,true,, "]
+    {
         assert!(ledger.load_csv("adds_outcomes", &format!("{header}\n{row}")).is_err(), "{row}");
     }
     ledger.load_csv("adds_outcomes", &format!("{header}\na,1,0,true,,\"total\":3")).unwrap();
@@ -274,7 +437,8 @@ proptest! {
                 (now, amount, reported)
             });
             let result = send(&mut ledger, json!({"id": id.to_string(), "amount": amount}));
-            prop_assert_eq!(result["total"].as_i64(), reported);
+            prop_assert_eq!(result["total"].as_i64(), reported.filter(|_| first_amount == amount));
+            prop_assert_eq!(result["reason"] == "id_reused", first_amount != amount);
             prop_assert_eq!(result["repeat"] == true, is_repeat);
             prop_assert_eq!(result["body_differs"] == true, first_amount != amount);
             prop_assert_eq!(total(&ledger), expected_total);

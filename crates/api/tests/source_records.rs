@@ -77,6 +77,16 @@ fn a_resend_with_another_time_has_the_same_body() {
 }
 
 #[test]
+fn an_id_is_reused_if_it_comes_with_another_key_that_the_event_reads() {
+    let mut ledger = Harness::new(application());
+    let mut send = |key: &str| {
+        ledger.send_record("visits", (Some(key.as_bytes()), Some(1)), &[], r#"{"id":"a"}"#)
+    };
+    assert_eq!(send("ann")["status"], "applied");
+    assert_eq!(send("bob")["reason"], "id_reused");
+}
+
+#[test]
 fn metadata_that_was_too_large_to_keep_rejects_only_the_events_that_look_at_it() {
     let (cut, mut declaration) =
         (Metadata { is_cut: true, ..Metadata::NONE }, Declaration::default());

@@ -45,7 +45,8 @@ impl Firsts {
     pub fn repeat(&self, stream: StreamId, script: &Script, now: LedgerTime) -> Option<Answer> {
         let first = self.0.get(&(stream, script.id)).filter(|first| first.deadline > now)?;
         let body_differs = first.body != body_of(script);
-        Some(Answer { outcome: first.outcome, is_repeat: true, body_differs })
+        let outcome = if body_differs { Err("id_reused") } else { first.outcome };
+        Some(Answer { outcome, is_repeat: true, body_differs })
     }
 
     /// Remembers a script's outcome, if its stream does.

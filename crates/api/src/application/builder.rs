@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 
 use super::Application;
+use crate::erased::likeness::ReadMembers;
 use crate::erased::timers::TimerTable;
 use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
@@ -127,6 +128,7 @@ impl ApplicationBuilder {
         let mut builder = self.stream_with::<E>(name, partitions, Json);
         let stream = builder.application.streams.last_mut().expect("it was just added");
         stream.json_type = Some(TypeId::of::<E>());
+        stream.read_members = ReadMembers::of::<E>();
         builder
     }
 
@@ -165,8 +167,9 @@ impl ApplicationBuilder {
     /// Runs each [`Event::id`] of a stream, which has been added, only once within `window`.
     ///
     /// A later event with that id has no effect, on whichever partition it comes, or over HTTP. It
-    /// gets the first one's outcome, applied or rejected, with `"repeat":true`, and also
-    /// `"body_differs":true` if its bytes are others. An event whose id is `None` always runs.
+    /// gets the first one's outcome, applied or rejected, with `"repeat":true`. If it has other values,
+    /// it is rejected as [`ID_REUSED`](crate::Rejection::ID_REUSED) instead. An event whose id is `None`
+    /// always runs.
     ///
     /// This adds the table `<stream>_outcomes`, whose rows [expire](Table::expires_after). Like any
     /// table it keeps its place, so a later version adds its tables after this call.

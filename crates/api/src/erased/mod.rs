@@ -7,6 +7,7 @@ mod applied;
 mod emits;
 mod expiry;
 mod generated;
+pub(crate) mod likeness;
 mod metadata;
 mod once;
 mod scope;
@@ -65,6 +66,8 @@ pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.
 pub const KEY_PREFIX_BYTES: usize = 3;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// An event's rows in their stored form, those of them that are also at hand decoded, and the rows in
 /// its scopes. Without those, its scopes are empty.

@@ -6,22 +6,34 @@
 
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, Outcome, OutcomeFrame, Status, TableId, TableSchema};
+use super::likeness::{Likeness, ReadMembers, Resemblance};
+use super::{
+    KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, Outcome, OutcomeFrame, Status, TableId,
+    TableSchema,
+};
 use crate::{Placement, Rejection, Table, stored};
 
-const FORMAT: u8 = 1;
-/// What a repeat adds if its event is not the first one's, byte for byte.
+/// The format of a row whose digest is of its event's packed bytes. Batches before version 9 write it.
+const OF_BYTES: u8 = 1;
+/// That of a row with its event's [likeness](super::likeness), which has no members or no room for them.
+const OF_VALUES: u8 = 2;
+/// That of a row whose `fields` begin with one more member: the rest of that likeness, in base64.
+const WITH_MEMBERS: u8 = 3;
+const MEMBERS_NAME: &str = r#""~":""#;
+/// What a repeat adds if its event is not the same as the first one.
 const BODY_DIFFERS: &[u8] = br#""body_differs":true"#;
 
 /// A row of a table of outcomes. It fits the limit on a row if the result fits its own.
 #[derive(Serialize, Deserialize)]
 struct Row<Text> {
     format: u8,
-    /// Of the first event, as its codec packed it.
+    /// Of the first event.
     digest: u64,
     applied: bool,
     reason: Text,
@@ -40,8 +52,10 @@ impl TryFrom<Row<String>> for CheckedRow {
     fn try_from(row: Row<String>) -> Result<Self, Self::Error> {
         let is_json = serde_json::from_str::<IgnoredAny>(&format!("{{{}}}", row.fields)).is_ok();
         let is_blank = row.fields.trim_ascii().is_empty() && !row.fields.is_empty();
-        if row.format != FORMAT {
-            Err("this release reads only outcomes of format 1")
+        if !(OF_BYTES..=WITH_MEMBERS).contains(&row.format) {
+            Err("this release reads only outcomes of formats 1 to 3")
+        } else if split_fields(row.format, &row.fields).is_none() {
+            Err("the fields of an outcome of format 3 must begin with the member `~`")
         } else if !is_json || is_blank || row.fields.contains(['\n', '\r']) {
             Err("fields must be one line with the members of a JSON object, without its braces")
         } else {
@@ -50,9 +64,24 @@ impl TryFrom<Row<String>> for CheckedRow {
     }
 }
 
+/// The digests of the first event's members in base64, and its result's members.
+fn split_fields(format: u8, fields: &str) -> Option<(&str, &str)> {
+    match format {
+        OF_BYTES | OF_VALUES => Some(("", fields)),
+        WITH_MEMBERS => {
+            let (members, rest) = fields.strip_prefix(MEMBERS_NAME)?.split_once('"')?;
+            Some((members, rest.strip_prefix(',').or(rest.is_empty().then_some(rest))?))
+        }
+        _ => None,
+    }
+}
+
 impl<'a> Row<&'a str> {
-    fn read(bytes: &'a [u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(|row: &Self| row.format == FORMAT)
+    /// The row with only its result's `fields`, and the digests of its event's members in base64.
+    fn read(bytes: &'a [u8]) -> Option<(Self, &'a str)> {
+        let row: Self = postcard::from_bytes(bytes).ok()?;
+        let (members, fields) = split_fields(row.format, row.fields)?;
+        Some((Row { fields, ..row }, members))
     }
 
     fn outcome(&self) -> Outcome<'a> {
@@ -102,12 +131,12 @@ impl Outcomes {
     }
 
     pub(crate) fn is_poison(row: &[u8]) -> bool {
-        Row::read(row).is_some_and(|row| row.reason == "poison")
+        Row::read(row).is_some_and(|(row, _)| row.reason == "poison")
     }
 
     /// The result that an id's row stands for, without `offset`, `epoch` and `position`.
     pub fn to_json(self, id: &str, row: &[u8]) -> Option<String> {
-        let members = Row::read(row)?.outcome().members();
+        let members = Row::read(row)?.0.outcome().members();
         Some(format!(r#"{{"id":{},{members}}}"#, serde_json::Value::from(id)))
     }
 }
@@ -157,33 +186,73 @@ impl<'a> Undeclarable<'a> {
     }
 }
 
-/// Appends the row that remembers an event's outcome.
-#[inline]
-pub(super) fn append_row(digest: u64, frame: OutcomeFrame, out: &mut Vec<u8>) {
-    let Outcome { status, body, .. } = frame.read().expect("it was just written");
-    let (applied, reason) = match status {
-        Status::Applied => (true, ""),
-        Status::Rejected { reason } => (false, reason),
-    };
-    let fields = String::from_utf8_lossy(body);
-    let row = Row { format: FORMAT, digest, applied, reason, fields: &*fields };
-    stored::append(&row, out).expect("a row can be written to memory");
+/// What is known of an event when it meets its id's row.
+pub(super) struct Arrival<'a> {
+    /// A row [of bytes](OF_BYTES) that has either of these is of the same event.
+    pub byte_digests: [u64; 2],
+    /// An event of a batch before version 9 has none.
+    pub likeness: Option<Likeness<'a>>,
+    /// Whether it has looked at its record's key.
+    pub reads_key: bool,
 }
 
-/// Replaces `frame` with the outcome of an event whose id has this row. Its body is the first one's if
-/// the row has either of its digests.
-pub(super) fn write_repeat(digests: [u64; 2], row: &[u8], frame: &mut Vec<u8>) {
-    let Some(first) = Row::read(row) else {
-        let rejection = Rejection::encoding_failed("the outcome of this id can't be read");
-        return crate::outcome::write_rejected(&rejection, frame);
-    };
-    let mut repeat = Outcome { is_repeat: true, ..first.outcome() };
-    let marked;
-    if !digests.contains(&first.digest) {
-        let comma: &[u8] = if repeat.body.is_empty() { b"" } else { b"," };
-        marked = [BODY_DIFFERS, comma, repeat.body].concat();
-        repeat.body = &marked;
+impl Arrival<'_> {
+    /// Appends the row that remembers its outcome.
+    #[inline]
+    pub fn append_row(&self, frame: OutcomeFrame, out: &mut Vec<u8>) {
+        let Outcome { status, body, .. } = frame.read().expect("it was just written");
+        let (applied, reason) = match status {
+            Status::Applied => (true, ""),
+            Status::Rejected { reason } => (false, reason),
+        };
+        let fields = String::from_utf8_lossy(body);
+        let append = |format, digest, fields: &str, out: &mut Vec<u8>| {
+            let row = Row { format, digest, applied, reason, fields };
+            stored::append(&row, out).expect("a row can be written to memory");
+        };
+        let Some(Likeness { digest, members }) = self.likeness else {
+            return append(OF_BYTES, self.byte_digests[0], &fields, out);
+        };
+        let start = out.len();
+        if !members.is_empty() {
+            let members = STANDARD.encode(members.as_flattened());
+            let comma = if fields.is_empty() { "" } else { "," };
+            let both = [MEMBERS_NAME, &members, "\"", comma, &fields].concat();
+            append(WITH_MEMBERS, digest, &both, out);
+        }
+        if members.is_empty() || out.len() - start > MAX_ROW_BYTES {
+            out.truncate(start);
+            append(OF_VALUES, digest, &fields, out);
+        }
     }
-    frame.clear();
-    repeat.write(frame);
+
+    /// Replaces `frame` with its outcome, when its id has this row.
+    pub fn write_repeat(&self, row: &[u8], read: &ReadMembers, frame: &mut Vec<u8>) {
+        let Some((first, members)) = Row::read(row) else {
+            let rejection = Rejection::encoding_failed("the outcome of this id can't be read");
+            return crate::outcome::write_rejected(&rejection, frame);
+        };
+        let resemblance = match self.likeness.filter(|_| first.format != OF_BYTES) {
+            Some(own) => {
+                let members = STANDARD.decode(members).unwrap_or_default();
+                let first = Likeness { digest: first.digest, members: members.as_chunks().0 };
+                own.compare(first, read, self.reads_key)
+            }
+            None if self.byte_digests.contains(&first.digest) => Resemblance::Same,
+            // Other bytes may spell the same values, and an honest retry must not hear that it failed.
+            None => Resemblance::Alike,
+        };
+        let comma = if first.fields.is_empty() { "" } else { "," };
+        let marked;
+        let repeat = match resemblance {
+            Resemblance::Same => first.outcome(),
+            Resemblance::Alike => {
+                marked = [BODY_DIFFERS, comma.as_bytes(), first.fields.as_bytes()].concat();
+                Outcome { body: &marked, ..first.outcome() }
+            }
+            Resemblance::Other => Outcome::rejected(Rejection::ID_REUSED, BODY_DIFFERS),
+        };
+        frame.clear();
+        Outcome { is_repeat: true, ..repeat }.write(frame);
+    }
 }

@@ -7,15 +7,15 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use super::{Declaration, Effects, RUNNABLE, not_unpacked};
-use crate::erased::{Firing, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcomes, Rows, TableSchema};
+use crate::erased::{
+    BYTE_ORDER_MARK, Firing, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcomes, Rows, TableSchema,
+};
 use crate::event::Json;
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::rules::Rules;
 use crate::{
     Codec, Event, Fields, Keys, Rejection, SourceRecord, Transaction, numbers, outcome, panics,
 };
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The application's tables, and the stream's table of outcomes if it has one.
 type Schema<'a> = (&'a [TableSchema], Option<Outcomes>);

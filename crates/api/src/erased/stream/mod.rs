@@ -9,7 +9,8 @@ use std::any::TypeId;
 use std::sync::Arc;
 
 use self::logic::{Logic, TypedLogic};
-use super::once::Undeclarable;
+use super::likeness::{Likeness, ReadMembers};
+use super::once::{Arrival, Undeclarable};
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
     EventPayload, MAX_EVENT_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes, OutputSchema,
@@ -43,6 +44,7 @@ pub struct Declaration {
     id: String,
     has_id: bool,
     rejection: Vec<u8>,
+    likeness: Vec<u8>,
     is_deferred: bool,
 }
 
@@ -97,6 +99,17 @@ impl Declaration {
             self.rejection.clear();
             self.is_deferred = true;
         }
+    }
+
+    /// Puts the event's likeness behind its packed keys. `repacked` is the event, if a rejection has its place.
+    fn add_likeness(&mut self, value: &[u8], repacked: Option<&[u8]>, key: Option<&[u8]>) {
+        let mut rest = PackedKeys(&self.packed);
+        rest.take_likeness();
+        let place = self.packed.len() - rest.0.len();
+        let event = repacked.or(rest.into_event()).unwrap_or(value);
+        self.likeness.clear();
+        Likeness::write(value, event, key, &mut self.likeness);
+        self.packed.splice(place..place, self.likeness.iter().copied());
     }
 
     #[inline]
@@ -192,6 +205,7 @@ pub struct StreamSchema {
     /// The type of its events, if it has the default codec.
     pub(crate) json_type: Option<TypeId>,
     pub(crate) parse_ahead: Option<ParseAhead>,
+    pub(crate) read_members: ReadMembers,
     logic: Arc<dyn Logic>,
 }
 
@@ -208,6 +222,7 @@ impl StreamSchema {
             outcomes: None,
             json_type: None,
             parse_ahead: None,
+            read_members: ReadMembers::default(),
             outputs: Vec::new(),
             parser: Arc::new(move |value| numbers::exactly(value, || codec.parse(value).map(drop))),
             logic,
@@ -257,19 +272,24 @@ impl StreamSchema {
                 Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
             }
         };
+        let mut repacked = None;
         if let Err(rejection) = declared {
             outcome::write_rejected(&rejection, &mut out.rejection);
             let value = event.value().filter(|_| out.has_id && !out.digests_rejections);
-            let digest = self.outcomes.and(value).map(|value| self.digest_of(record, value));
-            out.defer_rejection((self.outcomes, firing), digest);
+            repacked = self.outcomes.and(value).map(|value| self.repack(record, value));
+            out.defer_rejection((self.outcomes, firing), repacked.as_deref().map(once::digest));
+        }
+        let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
+        if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
+            out.add_likeness(value, repacked.as_deref(), record.key_unseen());
         }
     }
 
-    /// Of an event that parses but cannot be declared. If it was packing that failed, its bytes serve.
+    /// Packs an event that parses but cannot be declared. If it was packing that failed, its bytes serve.
     #[cold]
-    fn digest_of(&self, record: &SourceRecord, value: &[u8]) -> u64 {
+    fn repack(&self, record: &SourceRecord, value: &[u8]) -> Vec<u8> {
         let packed = panics::contain(|| self.logic.pack(record, value)).flatten();
-        once::digest(packed.as_deref().unwrap_or(value))
+        packed.unwrap_or_else(|_| value.to_vec())
     }
 
     pub(crate) fn apply<'r>(
@@ -289,7 +309,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event.1, row, out, |out| self.run(tables, event, rows, out));
+        self.settle(packed, event, row, out, |out| self.run(tables, event, rows, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -302,7 +322,7 @@ impl StreamSchema {
         out.writes.clear();
         let reject = |out: &mut Effects| out.outcome = rejection.to_frame();
         match out.keys.unpack(packed) {
-            Some((_, event)) => self.settle(event, row, out, reject),
+            Some(event) => self.settle(packed, event, row, out, reject),
             None => reject(out),
         }
     }
@@ -312,19 +332,20 @@ impl StreamSchema {
     #[inline]
     fn settle<'r>(
         &self,
-        event: &[u8],
+        packed: &[u8],
+        event: (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         decide: impl FnOnce(&mut Effects),
     ) {
         let Some(trigger @ Trigger { index, .. }) = out.keys.trigger else {
-            return self.settle_once(event, row, out, decide);
+            return self.settle_once(packed, event, row, out, decide);
         };
         if !trigger.holds(out.keys.stored(index), row(index), out.now) {
             return outcome::write_rejected(&Rejection::TIMER_WITHDRAWN.into(), &mut out.outcome);
         }
-        self.settle_once(event, row, out, |out| match trigger.is_rejected {
-            true => Undeclarable::read(event).rejection.clone_into(&mut out.outcome),
+        self.settle_once(packed, event, row, out, |out| match trigger.is_rejected {
+            true => Undeclarable::read(event.1).rejection.clone_into(&mut out.outcome),
             false => decide(out),
         });
         let is_kept = planted!("an-abort-keeps-its-timer") && out.writes.iter().next().is_none();
@@ -337,7 +358,8 @@ impl StreamSchema {
     #[inline]
     fn settle_once<'r>(
         &self,
-        event: &[u8],
+        packed: &[u8],
+        (seen, event): (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         decide: impl FnOnce(&mut Effects),
@@ -346,16 +368,20 @@ impl StreamSchema {
             return decide(out);
         };
         let failed = (out.keys.access(index) == REJECTED).then(|| Undeclarable::read(event));
-        let digests = failed.map_or_else(|| [once::digest(event); 2], Undeclarable::digests);
+        let arrival = Arrival {
+            byte_digests: failed.map_or_else(|| [once::digest(event); 2], Undeclarable::digests),
+            likeness: PackedKeys(packed).take_likeness(),
+            reads_key: seen.key.is_some(),
+        };
         if let Some(first) = row(index).filter(|_| !planted!("a-repeat-runs-again")) {
-            return once::write_repeat(digests, first, &mut out.outcome);
+            return arrival.write_repeat(first, &self.read_members, &mut out.outcome);
         }
         match failed {
             Some(failed) => failed.rejection.clone_into(&mut out.outcome),
             None => decide(out),
         }
         let frame = OutcomeFrame(&out.outcome);
-        out.writes.put((index, out.keys.len()), |row| once::append_row(digests[0], frame, row));
+        out.writes.put((index, out.keys.len()), |row| arrival.append_row(frame, row));
     }
 
     #[inline]

@@ -1,0 +1,334 @@
+//! Whether two events with one id are the same event.
+//!
+//! An id's row keeps a *likeness* of its first event: a digest of its values, one of what its codec
+//! packed, and one of each top-level member. Which members the stream reads counts only when two
+//! likenesses are compared, so a build that reads one more member still writes the same rows.
+//!
+//! Receipts hash those rows, so these digests never change for a batch that has been logged.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::Deserializer;
+use serde::de::{self, DeserializeOwned, DeserializeSeed, MapAccess, SeqAccess, Visitor};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::numbers::{json_numbers, without_exponent};
+use crate::{Fields, panics};
+
+/// The digests of an event with more members would cost more than its outcome.
+const MOST_MEMBERS: usize = 64;
+/// 24 bits of a member's name, and 24 of its value.
+type MemberDigest = [u8; 6];
+type NameDigest = [u8; 3];
+/// The record's key is listed as a member of this name, which is not UTF-8 and so no real one's.
+const KEY_NAME: &[u8] = b"\xffkey";
+
+/// What a later event is to the first one with its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Resemblance {
+    /// It has the same values, however they are spelled.
+    Same,
+    /// It differs only in members that the stream does not read, or in ways that serializers do.
+    Alike,
+    /// It is another event.
+    Other,
+}
+
+/// The digests of one event.
+#[derive(Clone, Copy)]
+pub(crate) struct Likeness<'a> {
+    /// 32 bits of its values, and 32 of what its codec packed.
+    pub digest: u64,
+    /// Its record's key, and its members unless it is no object or has too many.
+    pub members: &'a [MemberDigest],
+}
+
+impl<'a> Likeness<'a> {
+    /// Begins a likeness in a packed event. It neither begins a key nor ends the keys.
+    const MARK: u8 = 6;
+
+    /// Appends what [`Likeness::read`] reads.
+    pub(super) fn write(value: &[u8], packed: &[u8], key: Option<&[u8]>, out: &mut Vec<u8>) {
+        out.push(Self::MARK);
+        let start = out.len();
+        out.extend([0; 9]);
+        let mut count = 0;
+        let values = digest_of_values(value, &mut |member| {
+            count += 1;
+            if count <= MOST_MEMBERS {
+                out.extend(member);
+            }
+        });
+        if count > MOST_MEMBERS || values.is_none() {
+            count = 0;
+            out.truncate(start + 9);
+        }
+        if let Some(key) = key {
+            count += 1;
+            out.extend(member_digest(KEY_NAME, xxh3_64(key)));
+        }
+        let packed = super::once::digest(packed);
+        let values = values.unwrap_or_else(|| super::once::digest(value));
+        out[start..start + 8].copy_from_slice(&(values << 32 | packed >> 32).to_le_bytes());
+        out[start + 8] = count as u8;
+    }
+
+    /// Reads one from the front of `bytes`, and returns the rest too.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Option<(Likeness<'a>, &'a [u8])> {
+        let (digest, rest) = bytes.strip_prefix(&[Self::MARK])?.split_first_chunk()?;
+        let (count, rest) = rest.split_first()?;
+        let member_bytes = usize::from(*count) * size_of::<MemberDigest>();
+        let (members, rest) = rest.split_at_checked(member_bytes)?;
+        let digest = u64::from_le_bytes(*digest);
+        Some((Likeness { digest, members: members.as_chunks().0 }, rest))
+    }
+
+    /// `reads_key` says whether this event has looked at its record's key.
+    pub(super) fn compare(
+        self,
+        first: Likeness,
+        read: &ReadMembers,
+        reads_key: bool,
+    ) -> Resemblance {
+        let difference = self.digest ^ first.digest;
+        if reads_key && self.key().zip(first.key()).is_some_and(|(own, first)| own != first) {
+            Resemblance::Other
+        } else if difference >> 32 == 0 || difference << 32 == 0 {
+            Resemblance::Same
+        } else if self.members_that(read).is_some_and(|own| Some(own) == first.members_that(read)) {
+            Resemblance::Alike
+        } else {
+            Resemblance::Other
+        }
+    }
+
+    fn key(self) -> Option<&'a MemberDigest> {
+        self.members.last().filter(|member| member.starts_with(&name_digest(KEY_NAME)))
+    }
+
+    /// Those that are read, in order of their digests. `None` if it has no such list.
+    fn members_that(self, read: &ReadMembers) -> Option<Vec<MemberDigest>> {
+        let members = &self.members[..self.members.len() - usize::from(self.key().is_some())];
+        let mut members = Vec::from_iter(members.iter().copied().filter(|member| read.has(member)));
+        members.sort_unstable();
+        (!members.is_empty()).then_some(members)
+    }
+}
+
+/// The top-level members that a stream's events read. If they are unknown, it may be any.
+#[derive(Clone, Default)]
+pub(crate) struct ReadMembers(Vec<NameDigest>);
+
+impl ReadMembers {
+    /// They are known if `E` is read as a struct.
+    pub fn of<E: DeserializeOwned>() -> ReadMembers {
+        let mut names: &[&str] = &[];
+        _ = panics::quietly(|| panics::contain(|| E::deserialize(StructProbe(&mut names)).is_ok()));
+        ReadMembers(names.iter().map(|name| name_digest(name.as_bytes())).collect())
+    }
+
+    fn has(&self, member: &MemberDigest) -> bool {
+        self.0.is_empty() || self.0.iter().any(|name| member.starts_with(name))
+    }
+}
+
+/// Notes the names that a struct asks for, and gives it nothing.
+struct StructProbe<'n>(&'n mut &'static [&'static str]);
+
+impl<'de> Deserializer<'de> for StructProbe<'_> {
+    type Error = de::value::Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Self::Error> {
+        Err(de::Error::custom("there is no event"))
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Self::Error> {
+        *self.0 = names;
+        self.deserialize_any(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map enum identifier ignored_any
+    }
+}
+
+fn name_digest(name: &[u8]) -> NameDigest {
+    let [first, second, third, ..] = xxh3_64(name).to_le_bytes();
+    [first, second, third]
+}
+
+fn member_digest(name: &[u8], value: u64) -> MemberDigest {
+    let mut digest = MemberDigest::default();
+    digest[..3].copy_from_slice(&name_digest(name));
+    digest[3..].copy_from_slice(&value.to_le_bytes()[..3]);
+    digest
+}
+
+/// The digest of a JSON, Avro or Protobuf event, whose top-level members go to `each`.
+fn digest_of_values(value: &[u8], each: &mut dyn FnMut(MemberDigest)) -> Option<u64> {
+    let value = Fields::without_notes(value);
+    let json = match Fields::of(&value) {
+        Some(fields) => Cow::Owned(fields.to_json().ok()?),
+        None => Cow::Borrowed(value.strip_prefix(super::BYTE_ORDER_MARK).unwrap_or(&value)),
+    };
+    let mut parser = serde_json::Deserializer::from_slice(&json);
+    let digester = Digester { numbers: &mut json_numbers(&json), each: Some(each) };
+    let digests = digester.deserialize(&mut parser).ok()?;
+    parser.end().ok().map(|()| digests.exact)
+}
+
+/// The two digests of a JSON value.
+#[derive(Clone, Copy)]
+struct ValueDigests {
+    /// It ignores spacing, escapes, the order of members, null members and how numbers are spelled.
+    exact: u64,
+    /// It also takes a number in quotes for that number, and a member that is zero, false or empty for
+    /// absent. Protobuf fills those in when a producer gets a newer schema.
+    loose: u64,
+}
+
+/// Either digest of what counts as absent.
+const ABSENT: u64 = 0;
+
+/// The seeds that tell the kinds of value apart.
+#[derive(Clone, Copy)]
+enum Kind {
+    Bool = 1,
+    Number,
+    Text,
+    List,
+    Object,
+}
+
+impl ValueDigests {
+    fn of(kind: Kind, bytes: &[u8], is_empty: bool) -> ValueDigests {
+        let exact = xxh3_64_with_seed(bytes, kind as u64);
+        ValueDigests { exact, loose: if is_empty { ABSENT } else { exact } }
+    }
+
+    fn of_number(text: &str) -> ValueDigests {
+        let is_plain = text.bytes().all(|byte| byte.is_ascii_digit());
+        let respelled = if is_plain { None } else { without_exponent(text) };
+        let digits = respelled.as_deref().unwrap_or(text);
+        ValueDigests::of(Kind::Number, digits.as_bytes(), digits == "0")
+    }
+}
+
+/// Whether a string is how a serializer would write a decimal. One with leading zeros is a name.
+fn is_decimal(text: &str) -> bool {
+    let digits = text.strip_prefix('-').unwrap_or(text);
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
+    let are_digits =
+        |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    are_digits(whole) && are_digits(fraction) && (whole == "0" || !whole.starts_with('0'))
+}
+
+struct Digester<'n, 'j, 'e> {
+    /// The texts of the numbers that are still to come, since serde passes on only their doubles.
+    numbers: &'n mut dyn Iterator<Item = &'j str>,
+    each: Option<&'e mut dyn FnMut(MemberDigest)>,
+}
+
+impl<'j> Digester<'_, 'j, '_> {
+    fn inner(&mut self) -> Digester<'_, 'j, 'static> {
+        Digester { numbers: self.numbers, each: None }
+    }
+
+    fn number<E: de::Error>(self) -> Result<ValueDigests, E> {
+        self.numbers.next().map(ValueDigests::of_number).ok_or_else(|| E::custom("no number"))
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Digester<'_, '_, '_> {
+    type Value = ValueDigests;
+
+    fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<ValueDigests, D::Error> {
+        parser.deserialize_any(self)
+    }
+}
+
+/// A member's name, borrowed unless it has escapes.
+#[derive(serde::Deserialize)]
+struct MemberName<'j>(#[serde(borrow)] Cow<'j, str>);
+
+impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
+    type Value = ValueDigests;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("any JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<ValueDigests, E> {
+        Ok(ValueDigests { exact: ABSENT, loose: ABSENT })
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<ValueDigests, E> {
+        Ok(ValueDigests::of(Kind::Bool, &[value.into()], !value))
+    }
+
+    fn visit_i64<E: de::Error>(self, _: i64) -> Result<ValueDigests, E> {
+        self.number()
+    }
+
+    fn visit_u64<E: de::Error>(self, _: u64) -> Result<ValueDigests, E> {
+        self.number()
+    }
+
+    fn visit_f64<E: de::Error>(self, _: f64) -> Result<ValueDigests, E> {
+        self.number()
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<ValueDigests, E> {
+        let mut digests = ValueDigests::of(Kind::Text, text.as_bytes(), text.is_empty());
+        if is_decimal(text) {
+            digests.loose = ValueDigests::of_number(text).loose;
+        }
+        Ok(digests)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<ValueDigests, A::Error> {
+        let mut digests = ValueDigests::of(Kind::List, b"", true);
+        while let Some(item) = items.next_element_seed(self.inner())? {
+            digests.exact = xxh3_64_with_seed(&item.exact.to_le_bytes(), digests.exact);
+            digests.loose = xxh3_64_with_seed(&item.loose.to_le_bytes(), digests.loose);
+        }
+        Ok(digests)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<ValueDigests, A::Error> {
+        let mut digests = ValueDigests::of(Kind::Object, b"", false);
+        let empty = digests.exact;
+        let mut count = 0;
+        let mut last_name = Cow::default();
+        while let Some(MemberName(name)) = members.next_key()? {
+            let value = members.next_value_seed(self.inner())?;
+            let add = |sum: u64, digest: u64| match digest {
+                ABSENT => sum,
+                _ => sum.wrapping_add(xxh3_64_with_seed(name.as_bytes(), digest)),
+            };
+            digests.exact = add(digests.exact, value.exact);
+            digests.loose = add(digests.loose, value.loose);
+            if let Some(each) = self.each.as_mut().filter(|_| value.loose != ABSENT) {
+                each(member_digest(name.as_bytes(), value.loose));
+            }
+            count += 1;
+            last_name = name;
+        }
+        // An only member's name may be an enum's variant, which counts whatever it holds.
+        let variant = xxh3_64_with_seed(last_name.as_bytes(), Kind::Object as u64);
+        for digest in [&mut digests.exact, &mut digests.loose] {
+            if count == 1 && *digest == empty {
+                *digest = variant;
+            }
+        }
+        Ok(digests)
+    }
+}

@@ -19,16 +19,8 @@ So nothing is deleted by such a clock, and starting over remains the way out of 
 
 ## A registry denies an id
 
-An id that was never registered, and one that a lagging server has yet to learn, get the same 404. Waiting for ever lets
-one stray record stop its partition, and the documents promise that it does not. Rejecting at once lost valid events.
-(`denying_registry_rejects_valid_events`)
-
-The wait was 1 s, and is now 90 s. A first try began that wait anew for each record, and
-[stalled healthy partitions](bugs/an-unknown-schema-id-holds-its-partition-again-and-again.md). Asking whether the
-registry has a higher id would not help, as a stray id is as likely to be above all others.
-
-Only a 404 with the registry's own code for a missing schema, subject or version is a denial. At 401, 403 or any other failure,
-events wait without a limit.
+An id that was never registered, and one that a lagging server has yet to learn, get the same 404. Waits of 1 s and of 90 s
+both lost valid events, so [an operator now decides](bugs/a-denial-rejects-valid-events.md).
 
 ## A cut copy of a CSV file
 
@@ -130,3 +122,7 @@ serializer, and the first to its Go serializer. Release 0.2.0 counted as Go does
 
 So the ledger then counts as the registry's own Java library does, and as Kafka Connect does. Messages at the top level
 suit both. (`go_serializers_nested_message_is_another`)
+
+The refusal was weighed again, since a swapped payer is worse than a rejection. It would reject the very record of
+[Java's earlier bug](bugs/protobuf-map-shifts-messages.md), which is valid by the format's own definition, in ledgers that work
+today. The mistake is the Go serializer's, and Confluent's Java deserializer misreads those records too.

@@ -159,6 +159,7 @@ def turn_on(ledger, registry):
     Path("password").write_text(PASSWORD)
     ledger.restart()
     ledger.run(f"layout apply {CONFIG}")
+    ledger.run(f"reject-schemas {CONFIG} --ids {2**24}-{2**24 + 19}")
 
 
 def missing_schema(number: int) -> dict[str, str]:
@@ -297,10 +298,10 @@ def check(ledger, registry, follower):
     clients.send_bytes(1, b"\0\0\1\0\0", missing_schema(65536))
     clients.send(1, first)
     clients.send_bytes(2, b"\0\0\1\0\1", missing_schema(65537), clients.plain_producer)
-    # The registry must first deny these ids for that long.
-    time.sleep(90)
+    wait_until("status names the command", lambda: "reject-schemas --ids 6553" in ledger.run(f"status {CONFIG}", fails=None))
+    ledger.run(f"reject-schemas {CONFIG} --ids 65536-65537")
     clients.await_results()
-    print("A slow registry's word that it lacks an id has counted.")
+    print("Events waited for a schema that the registry denied, until an operator had them rejected.")
     registry.delay_s = 0
     check_misfit(ledger, clients, first)
     check_left_out(ledger, clients, first)

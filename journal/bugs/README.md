@@ -288,6 +288,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A double in a JSON event could be off in its last bit](json-doubles-miss-their-last-bit.md)
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
 - [A lagging registry rejected valid events](lagging-registry.md)
+- [A registry's denial, or a batch's size, rejected valid events](a-denial-rejects-valid-events.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
 - [A late follower took another history for a gap](late-follower-takes-another-history.md)
 - [`layout apply` took away what a restore had kept](layout-apply-undoes-a-restore.md)

@@ -121,6 +121,7 @@ mod spares;
 mod staging;
 mod timelines;
 pub mod topics;
+mod unknown_schemas;
 mod uploads;
 mod vacancy;
 
@@ -179,6 +180,7 @@ pub use self::sorter::SlotSorter;
 pub use self::sources::Creation;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
+pub use self::unknown_schemas::UnknownSchemas;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 

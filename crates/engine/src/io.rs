@@ -51,6 +51,13 @@ pub enum Input {
         /// What the registry has said.
         resolution: Resolution,
     },
+    /// A look-up has ended without an answer. The lane asks again if an event still needs that schema.
+    SchemaUnsettled {
+        /// The lane that asked.
+        lane: LaneId,
+        /// The id that it asked about.
+        id: u32,
+    },
     /// A calendar time that has surely come, and only just; `None` if the shell knows none. Batches
     /// carry the last that was given. No events are ordered after a `None`, nor before the first
     /// time if the application has timers.
@@ -128,6 +135,7 @@ pub enum Output {
     /// timers must never be resident.
     FindTimers(TimerSearch),
     /// Ask the schema registry until it gives a definite answer, and pass that on as [`Input::Schema`].
+    /// Or give up, with [`Input::SchemaUnsettled`].
     LookUpSchema {
         /// The lane that asks.
         lane: LaneId,

@@ -28,6 +28,7 @@ pub use self::schema::{Format, Schema};
 use self::value::{Members, Value};
 use self::walk::{MOST_GROWTH_BYTES, Walk};
 use self::wire::Budget;
+pub use self::wire::most_decoded_bytes;
 
 const HEADER_BYTES: usize = 5;
 

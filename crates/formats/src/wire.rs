@@ -12,6 +12,12 @@ pub(crate) const OUT_OF_RANGE: Unreadable = "a number in it is out of range";
 const GROWTH: usize = 64;
 const ALLOWANCE_BYTES: usize = 16 << 10;
 
+/// The most that a record of this size may decode to.
+#[inline]
+pub fn most_decoded_bytes(record_bytes: usize) -> usize {
+    (record_bytes * GROWTH + ALLOWANCE_BYTES).min(MAX_EVENT_BYTES)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
     most: usize,
@@ -21,7 +27,7 @@ pub(crate) struct Budget {
 impl Budget {
     #[inline]
     pub fn for_record(bytes: usize) -> Budget {
-        Budget { most: (bytes * GROWTH + ALLOWANCE_BYTES).min(MAX_EVENT_BYTES), steps: 0 }
+        Budget { most: most_decoded_bytes(bytes), steps: 0 }
     }
 
     /// `depth` is how many lists and objects are around the one that takes these steps.

@@ -41,6 +41,9 @@ pub trait Ledger: Send + Sync {
     /// Dropping the reply to an idempotent client's batch withdraws it, unless it is being logged.
     fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>>;
 
+    /// Whether the schema registry has denied this id for so long that batches should not wait for it.
+    fn is_schema_denied(&self, id: u32) -> bool;
+
     /// If the ledger is stalled, as far as this node can tell, the end of that stall.
     fn stall(&self) -> Option<BoxFuture<'static, ()>>;
 

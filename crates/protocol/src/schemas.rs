@@ -4,11 +4,10 @@
 //! remembers the schemas among those. It forgets that an id was missing, since ids are given out in
 //! turn, and a stranger may have used the next one early.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_api::erased::StreamId;
-pub use ledgerline_formats::{Schema, Target, schema_id};
+pub use ledgerline_formats::{Schema, Target, most_decoded_bytes, schema_id};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Put, Reader};
@@ -21,8 +20,9 @@ const MOST_KEPT_BYTES: usize = 256 << 10;
 /// A producer's batch is never split, so it may bring only so many schemas into the order log. The
 /// largest take half of a record of that log.
 pub const MOST_PRODUCED_IDS: usize = 256;
-/// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
-pub const LIKELY_IDS: Range<u32> = 1..1 << 24;
+/// And its records may be able to decode to only so much. A MiB of records of 20 bytes passes, so no stock
+/// producer's default batch is refused.
+pub const MOST_DECODED_BYTES: usize = 1 << 30;
 
 /// An id's schema, or the `detail` with which its events are malformed.
 pub type Resolution = Result<Schema, String>;

@@ -1,14 +1,17 @@
 //! Looking up schemas for a replica, until the registry answers or the replica ends.
+//!
+//! No answer of a registry tells an id that was never given out from one that it has yet to hear of, or has
+//! lost for a while. So its denial rejects no event, unless an operator has named that id.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::SchemaRegistryConfig;
 use ledgerline_engine::Input;
 use ledgerline_protocol::LaneId;
-use ledgerline_protocol::schemas::LIKELY_IDS;
 use ledgerline_registry::{Found, Registry};
 use ledgerline_support::{Alert, Inputs};
 use parking_lot::Mutex;
@@ -23,10 +26,11 @@ use crate::settings::RegistryCheck;
 const AT_ONCE: usize = 8;
 const AFTER_ANSWER: Duration = Duration::from_millis(10);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
-/// A registry's server may lag behind the one that gave a producer its id. So it must deny an id for this
-/// long without a break. Later events with that id then wait for less.
-const DENIAL: Duration = Duration::from_secs(90);
-/// So many such ids are remembered, each for so long after its last denial. It may yet be given out.
+/// A look-up ends after so long a denial, and producers of that id are then refused and no longer put off.
+const LONG_DENIAL: Duration = Duration::from_secs(90);
+/// They are refused for only so long after the registry last said so. Their next batch has it asked again.
+const DENIAL_IS_FRESH: Duration = Duration::from_secs(3);
+/// So many denials are remembered, each for so long after it was last repeated.
 const MOST_DENIED: usize = 4096;
 const DENIAL_LASTS: Duration = Duration::from_secs(600);
 const AFTER_DENIAL: Duration = Duration::from_secs(1);
@@ -47,31 +51,38 @@ struct Shared {
     turns: Semaphore,
     /// The last failure of each look-up that is still open.
     failures: Mutex<BTreeMap<(u32, LaneId), String>>,
-    /// The ids that the registry has denied for long enough, and when it last did.
-    denied: Mutex<BTreeMap<u32, Instant>>,
+    denials: Mutex<BTreeMap<u32, Denial>>,
+    store: CheckpointStore,
     inputs: Inputs,
     ended: CancellationToken,
+}
+
+/// When the registry began to deny an id, and when it last did.
+#[derive(Clone, Copy)]
+struct Denial {
+    since: Instant,
+    latest: Instant,
 }
 
 impl SchemaFinder {
     pub fn new(
         (config, is_disputed): (Option<SchemaRegistryConfig>, bool),
         check: Option<RegistryCheck>,
+        store: CheckpointStore,
         inputs: Inputs,
         troubles: &SchemaTroubles,
     ) -> SchemaFinder {
-        let ((client, failures, denied, ended), turns) =
-            (Default::default(), Semaphore::new(AT_ONCE));
         let shared = Arc::new(Shared {
             config,
             is_disputed,
             check,
-            client,
-            turns,
-            failures,
-            denied,
+            client: Mutex::default(),
+            turns: Semaphore::new(AT_ONCE),
+            failures: Mutex::default(),
+            denials: Mutex::default(),
+            store,
             inputs,
-            ended,
+            ended: CancellationToken::new(),
         });
         *troubles.0.lock() = Arc::downgrade(&shared);
         SchemaFinder(shared)
@@ -98,24 +109,29 @@ impl Drop for SchemaFinder {
 }
 
 impl Shared {
-    /// Returns whether the replica has its answer.
+    /// Returns whether the look-up has ended. `denied_since` is when it first met a denial.
     async fn take_turn(&self, lane: LaneId, id: u32, denied_since: &mut Option<Instant>) -> bool {
         let _turn = self.turns.acquire().await;
         match self.ask(id).await {
-            Ok(Found::Missing(why)) if !self.believes_denial(id, denied_since) => {
-                let why = format!("{why}. If it goes on saying so, those events are rejected");
-                self.failures.lock().insert((id, lane), why);
+            Ok(Found::Missing(why)) => {
+                self.note_denial(id);
+                let has_ended =
+                    denied_since.get_or_insert_with(Instant::now).elapsed() >= LONG_DENIAL;
+                if has_ended {
+                    self.failures.lock().remove(&(id, lane));
+                    self.inputs.send(Input::SchemaUnsettled { lane, id });
+                } else {
+                    let advice = format!(
+                        "{why}. Register it with that id, or have its events rejected with \
+                         `reject-schemas --ids {id}`"
+                    );
+                    self.failures.lock().insert((id, lane), advice);
+                }
                 sleep(AFTER_ANSWER).await;
-                false
+                has_ended
             }
-            Ok(found) => {
-                let resolution = match found {
-                    Found::Settled(resolution) => {
-                        self.denied.lock().remove(&id);
-                        resolution
-                    }
-                    Found::Missing(why) => Err(why),
-                };
+            Ok(Found::Settled(resolution)) => {
+                self.denials.lock().remove(&id);
                 self.failures.lock().remove(&(id, lane));
                 self.inputs.send(Input::Schema { lane, id, resolution });
                 sleep(AFTER_ANSWER).await;
@@ -134,23 +150,25 @@ impl Shared {
         }
     }
 
-    fn believes_denial(&self, id: u32, since: &mut Option<Instant>) -> bool {
-        let mut denied = self.denied.lock();
-        let since = *since.get_or_insert_with(Instant::now);
-        let stands = denied.get(&id).is_some_and(|last| last.elapsed() < DENIAL_LASTS);
-        // The wait grows back while no id is rejected, so strays take only a small share of the time.
-        let patience = denied.values().max().filter(|_| stands).map_or(DENIAL, |latest| {
-            let quiet_s = since.saturating_duration_since(*latest).as_secs();
-            Duration::from_secs(quiet_s * DENIAL.as_secs() / DENIAL_LASTS.as_secs())
-        });
-        let is_believed = since.elapsed() >= patience;
-        if is_believed {
-            if denied.len() >= MOST_DENIED {
-                denied.clear();
-            }
-            denied.insert(id, Instant::now());
+    fn note_denial(&self, id: u32) {
+        let mut denials = self.denials.lock();
+        if denials.len() >= MOST_DENIED {
+            denials.clear();
         }
-        is_believed || !LIKELY_IDS.contains(&id)
+        let now = Instant::now();
+        let standing = denials.get(&id).filter(|denial| denial.latest.elapsed() < DENIAL_LASTS);
+        let since = standing.map_or(now, |denial| denial.since);
+        denials.insert(id, Denial { since, latest: now });
+    }
+
+    /// Whether an operator has said that the id names no schema. No registry gives out 0.
+    async fn is_unknown(&self, id: u32) -> Result<bool> {
+        if id == 0 {
+            return Ok(true);
+        }
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
+        let named = self.store.unknown_schemas().await?;
+        Ok(named.iter().any(|word| word.ids.contains(&id) && now_ms < word.until_ms.into()))
     }
 
     async fn ask(&self, id: u32) -> Result<Found> {
@@ -162,7 +180,10 @@ impl Shared {
             Some(client) => client.clone(),
             none => none.insert(Arc::new(Registry::new(config)?)).clone(),
         };
-        let found = client.look_up(id).await?;
+        let found = match client.look_up(id).await? {
+            Found::Missing(why) if self.is_unknown(id).await? => Found::Settled(Err(why)),
+            found => found,
+        };
         anyhow::ensure!(
             matches!(found, Found::Settled(Ok(_))) || !self.is_disputed,
             "{} does not give it, and the nodes' files name different registries; run `settings \
@@ -177,6 +198,15 @@ impl Shared {
 }
 
 impl SchemaTroubles {
+    /// Whether the registry has denied this id for long, and has just done so again.
+    pub fn is_denied(&self, id: u32) -> bool {
+        let denial =
+            self.0.lock().upgrade().and_then(|shared| shared.denials.lock().get(&id).copied());
+        denial.is_some_and(|Denial { since, latest }| {
+            latest - since >= LONG_DENIAL && latest.elapsed() < DENIAL_IS_FRESH
+        })
+    }
+
     pub fn alert(&self, node: &str) -> Option<Alert> {
         let shared = self.0.lock().upgrade()?;
         let failures = shared.failures.lock();
@@ -194,7 +224,7 @@ impl SchemaTroubles {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_checkpoints::CheckpointStore;
+    use ledgerline_checkpoints::UnknownSchemas;
     use ledgerline_config::SettingsRecord;
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -211,6 +241,11 @@ mod tests {
         }
     }
 
+    fn store_in(folder: &tempfile::TempDir) -> CheckpointStore {
+        let at = serde_json::json!({"url": folder.path()});
+        CheckpointStore::open(&serde_json::from_value(at).unwrap()).unwrap()
+    }
+
     #[tokio::test]
     async fn no_id_counts_as_missing_while_the_nodes_files_name_different_registries() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -218,8 +253,10 @@ mod tests {
         tokio::spawn(answer_every_id(listener, DENY));
         let config = SchemaRegistryConfig { url, ..SchemaRegistryConfig::default() };
         let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((Some(config), true), None, inputs, &troubles);
-        assert!(!finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_in(&folder);
+        let finder = SchemaFinder::new((Some(config), true), None, store, inputs, &troubles);
+        assert!(!finder.0.take_turn(LaneId(0), 0, &mut None).await);
         assert!(troubles.alert("node").unwrap().message.contains("different registries"));
     }
 
@@ -229,8 +266,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(answer_every_id(listener, GIVE));
         let folder = tempfile::tempdir().unwrap();
-        let at = serde_json::json!({"url": folder.path()});
-        let store = CheckpointStore::open(&serde_json::from_value(at).unwrap()).unwrap();
+        let store = store_in(&folder);
         let [first, second] = [&url, "http://second"].map(|url| {
             let settings = serde_json::json!({
                 "retention_seconds": 1, "idempotency_window_s": 1, "schema_registry": url,
@@ -242,40 +278,43 @@ mod tests {
         let check = RegistryCheck::of(&first, &second.current, &store);
         let config = SchemaRegistryConfig { url, ..SchemaRegistryConfig::default() };
         let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((Some(config), false), check, inputs, &troubles);
+        let finder =
+            SchemaFinder::new((Some(config), false), check, store.clone(), inputs, &troubles);
         assert!(finder.0.take_turn(LaneId(0), 1, &mut None).await);
         store.update_settings(|_| second.clone()).await.unwrap();
         assert!(!finder.0.take_turn(LaneId(0), 2, &mut None).await);
     }
 
-    #[test]
-    fn the_wait_for_an_id_that_was_rejected_grows_back() {
-        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((None, false), None, inputs, &troubles);
-        finder.0.denied.lock().insert(7, Instant::now() - DENIAL_LASTS / 2);
-        let mut since = None;
-        assert!(!finder.0.believes_denial(7, &mut since));
-        assert!(finder.0.believes_denial(7, &mut since.map(|since| since - DENIAL / 2)));
-    }
-
     #[tokio::test]
-    async fn an_id_counts_as_missing_only_once_the_registry_has_denied_it_for_long() {
+    async fn a_denial_rejects_no_event_however_long_it_lasts_unless_an_operator_names_the_id() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(answer_every_id(listener, DENY));
         let config = serde_json::from_value(serde_json::json!({"url": url})).unwrap();
-        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new((Some(config), false), None, inputs, &troubles);
-        let mut denied_since = None;
-        assert!(!finder.0.take_turn(LaneId(0), 7, &mut denied_since).await);
-        assert!(troubles.alert("node").unwrap().message.contains("has no schema 7"));
-        assert!(
-            finder.0.take_turn(LaneId(0), 7, &mut denied_since.map(|since| since - DENIAL)).await
-        );
-        assert!(finder.0.take_turn(LaneId(1), 7, &mut None).await, "later events wait again");
-        finder.0.denied.lock().insert(8, Instant::now() - DENIAL_LASTS);
-        assert!(!finder.0.believes_denial(8, &mut None));
-        assert!(finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
-        assert!(troubles.alert("node").is_none());
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_in(&folder);
+        let troubles = SchemaTroubles::default();
+        let (inputs, queue) = Inputs::new();
+        let finder =
+            SchemaFinder::new((Some(config), false), None, store.clone(), inputs, &troubles);
+        let long_ago = Instant::now() - LONG_DENIAL;
+
+        for id in [7, 1 << 30] {
+            assert!(!finder.0.take_turn(LaneId(0), id, &mut None).await);
+            assert!(troubles.alert("node").unwrap().message.contains(&format!("--ids {id}")));
+            assert!(!troubles.is_denied(id));
+            finder.0.denials.lock().get_mut(&id).unwrap().since = long_ago;
+            assert!(finder.0.take_turn(LaneId(0), id, &mut Some(long_ago)).await);
+            assert!(matches!(queue.try_recv(), Ok(Ok(Input::SchemaUnsettled { .. }))));
+            assert!(troubles.is_denied(id));
+        }
+
+        for (ids, until_ms) in [(7..8, u64::MAX), (8..9, 1)] {
+            store.add_unknown_schemas(UnknownSchemas { ids, until_ms }, 0).await.unwrap();
+        }
+        assert!(finder.0.take_turn(LaneId(0), 7, &mut None).await);
+        assert!(matches!(queue.try_recv(), Ok(Ok(Input::Schema { resolution: Err(_), .. }))));
+        assert!(troubles.alert("node").is_none() && !troubles.is_denied(7));
+        assert!(!finder.0.take_turn(LaneId(0), 8, &mut None).await, "that word has lapsed");
     }
 }

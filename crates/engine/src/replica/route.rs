@@ -61,7 +61,11 @@ impl Replica {
             }
             Input::Schema { lane, id, resolution } => {
                 let lane = find(&mut self.lanes, lane).expect("only this sequencer's lanes ask");
-                lane.sequencer.intakes.handle_schema(id, resolution, context.now);
+                lane.sequencer.intakes.handle_schema(id, Some(resolution), context.now);
+            }
+            Input::SchemaUnsettled { lane, id } => {
+                let lane = find(&mut self.lanes, lane).expect("only this sequencer's lanes ask");
+                lane.sequencer.intakes.handle_schema(id, None, context.now);
             }
             Input::Calendar(time) => {
                 (context.calendar, context.awaits_calendar) = (time, time.is_none());

@@ -12,8 +12,7 @@ use crate::Output;
 use crate::context::Context;
 
 /// That the registry lacks an id counts only for events that were here this long before it was asked.
-/// Their producers had registered by then. The shell keeps asking for long enough that the registry's
-/// own replicas have heard of it.
+/// Their producers had registered by then. The shell passes a denial on only at an operator's word.
 const REGISTRY_LAG: Duration = Duration::from_secs(1);
 /// A batch takes no event with a new id once it carries this much.
 const CARRIED_BYTES: usize = 256 << 10;
@@ -109,6 +108,11 @@ impl SchemaGate {
         }
         self.answer_bytes += stored(&resolution).len() + OVERHEAD_BYTES;
         self.answers.insert(id, (resolution, asked_at));
+    }
+
+    /// Forgets that it has asked, so that ids which nothing waits for leave room for other look-ups.
+    pub fn close_look_up(&mut self, id: u32) {
+        self.open.remove(&id);
     }
 
     /// Ends a batch, and returns what it must carry.

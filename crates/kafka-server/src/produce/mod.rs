@@ -54,8 +54,6 @@ const EARLIER_PRODUCER: Failure = (
 );
 
 const NO_SCHEMA: &str = "the ledger waits for the schema registry";
-const TOO_MANY_SCHEMAS: Failure =
-    (ResponseError::MessageTooLarge, "the batch has over 256 schema ids; send smaller batches");
 /// An earlier copy of the batch may have been taken, and this error leaves that open.
 const WITHDRAWN: Failure =
     (ResponseError::RequestTimedOut, "the ledger has stalled; send it again");
@@ -141,8 +139,8 @@ impl Producing {
             let checked =
                 SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
             let mut checked = checked.map_err(explain)?;
-            if topic.uses_registry && schema_ids.are_too_many() {
-                return Err(TOO_MANY_SCHEMAS);
+            if topic.uses_registry {
+                schema_ids.check(&*asker.broker.ledger)?;
             }
             if let Some(given) = &mut checked.sequence {
                 let id = cluster.earlier_producers.id_within(given.producer_id);

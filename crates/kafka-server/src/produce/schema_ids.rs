@@ -1,33 +1,57 @@
-//! The schema ids that the ledger must look up before it logs a batch.
+//! What the ledger must look up and decode for a batch, if its stream uses a schema registry.
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::schemas::{LIKELY_IDS, MOST_PRODUCED_IDS, schema_id};
+use kafka_protocol::ResponseError;
+use ledgerline_protocol::schemas::{MOST_DECODED_BYTES, MOST_PRODUCED_IDS};
+use ledgerline_protocol::schemas::{most_decoded_bytes, schema_id};
 
-/// The ids of one batch. Stray records take no room from the others, and get no batch refused.
+use super::Failure;
+use crate::Ledger;
+
+const TOO_MANY_SCHEMAS: Failure =
+    (ResponseError::MessageTooLarge, "the batch has over 256 schema ids; send smaller batches");
+const TOO_MUCH_TO_DECODE: Failure = (
+    ResponseError::MessageTooLarge,
+    "the batch has too many records in a schema for their size; send smaller batches",
+);
+const DENIED_SCHEMA: Failure = (
+    ResponseError::InvalidRecord,
+    "the ledger's schema registry does not have the schema of a record in the batch",
+);
+
+/// The ids of one batch, and the most that its records can decode to.
 #[derive(Default)]
 pub(super) struct SchemaIds {
-    /// Each after whether it is a stray record's, so that those are dropped first.
-    kept: BTreeSet<(bool, u32)>,
-    has_dropped_a_likely_id: bool,
+    /// It stops growing once it has one too many.
+    ids: BTreeSet<u32>,
+    decoded_bytes: usize,
 }
 
 impl SchemaIds {
     #[inline]
     pub fn see(&mut self, value: &[u8]) {
         let Some(id) = schema_id(value) else { return };
-        self.kept.insert((!LIKELY_IDS.contains(&id), id));
-        if self.kept.len() > MOST_PRODUCED_IDS {
-            self.has_dropped_a_likely_id |= matches!(self.kept.pop_last(), Some((false, _)));
+        self.decoded_bytes += most_decoded_bytes(value.len());
+        if self.ids.len() <= MOST_PRODUCED_IDS {
+            self.ids.insert(id);
         }
     }
 
-    /// Whether a valid event could be rejected, as its schema would not be looked up.
-    pub fn are_too_many(&self) -> bool {
-        self.has_dropped_a_likely_id
+    /// Refuses the whole batch where the ledger could otherwise only reject valid events.
+    pub fn check(&self, ledger: &dyn Ledger) -> Result<(), Failure> {
+        if self.ids.len() > MOST_PRODUCED_IDS {
+            Err(TOO_MANY_SCHEMAS)
+        } else if self.decoded_bytes > MOST_DECODED_BYTES {
+            Err(TOO_MUCH_TO_DECODE)
+        } else if self.ids.iter().any(|&id| ledger.is_schema_denied(id)) {
+            Err(DENIED_SCHEMA)
+        } else {
+            Ok(())
+        }
     }
 
     pub fn finish(self) -> Vec<u32> {
-        self.kept.into_iter().map(|(_, id)| id).collect()
+        self.ids.into_iter().take(MOST_PRODUCED_IDS).collect()
     }
 }

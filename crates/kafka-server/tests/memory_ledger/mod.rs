@@ -24,6 +24,7 @@ use ledgerline_protocol::topics::*;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+pub const DENIED_SCHEMA: u32 = 999_999;
 pub const NODES: u16 = 3;
 pub const PARTITIONS: u32 = 6;
 pub const SOURCE: &str = "payments";
@@ -271,6 +272,10 @@ impl Ledger for NodeView {
                 (state.cut_off == Some(node.number)) == (state.cut_off == Some(self.number));
         }
         Arc::new(cluster)
+    }
+
+    fn is_schema_denied(&self, id: u32) -> bool {
+        id == DENIED_SCHEMA
     }
 
     fn epoch(&self) -> Epoch {

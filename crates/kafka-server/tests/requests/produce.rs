@@ -332,11 +332,23 @@ fn of_schemas(ids: impl Iterator<Item = u32> + Clone) -> Bytes {
 fn a_batch_is_taken_only_if_every_id_that_may_be_a_schemas_is_looked_up() {
     let rig = Rig::new();
     let mut client = rig.connect(0);
-    let strays = || (1 << 24..).take(1000);
-    assert_eq!(client.produce(SOURCE, 0, of_schemas(strays().chain(1..=256))), Ok(0));
+    assert_eq!(client.produce(SOURCE, 0, of_schemas(1..=256)), Ok(0));
     assert_eq!(rig.ledger.state.lock().schema_ids, Vec::from_iter(1..=256));
 
     assert_eq!(client.produce(SOURCE, 1, of_schemas(1..=257)), Err(MessageTooLarge));
+    assert_eq!(client.produce(SOURCE, 1, of_schemas((1 << 24..).take(257))), Err(MessageTooLarge));
     assert_eq!(rig.ledger.state.lock().batches, 1);
     assert_eq!(client.produce("refunds", 0, of_schemas(1..=257)), Ok(0), "it uses no registry");
+}
+
+#[test]
+fn a_batch_is_refused_whole_if_it_could_decode_to_too_much_or_its_schema_has_long_been_denied() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let of_one_schema = |pairs| of_schemas(std::iter::repeat_n(7, pairs));
+    assert_eq!(client.produce(SOURCE, 0, of_one_schema(30_000)), Ok(0));
+    assert_eq!(client.produce(SOURCE, 1, of_one_schema(35_000)), Err(MessageTooLarge));
+    let denied = of_schemas([7, crate::memory_ledger::DENIED_SCHEMA].into_iter());
+    assert_eq!(client.produce(SOURCE, 2, denied), Err(InvalidRecord));
+    assert_eq!(rig.ledger.state.lock().batches, 1);
 }

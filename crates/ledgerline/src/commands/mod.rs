@@ -15,6 +15,7 @@ mod order_log;
 mod origin;
 mod poison;
 mod reconfiguration;
+mod reject_schemas;
 mod results;
 mod serve;
 mod settings;
@@ -56,6 +57,8 @@ pub enum Command {
     Status(status::Status),
     /// Releases a held source partition, by giving up offsets that were deleted or cannot be read.
     SkipInput(skip_input::SkipInput),
+    /// Rejects the events that wait for a schema which the registry does not have.
+    RejectSchemas(reject_schemas::RejectSchemas),
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -125,6 +128,7 @@ impl Command {
             Self::LogServer(command) => command.run().await,
             Self::OrderLog(command) => command.run(application).await,
             Self::Status(command) => command.run().await,
+            Self::RejectSchemas(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,
             Self::Settings(command) => command.run(&application).await,

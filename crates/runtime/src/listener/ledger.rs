@@ -49,6 +49,10 @@ impl Ledger for NodeLedger {
         self.cluster.read().clone()
     }
 
+    fn is_schema_denied(&self, id: u32) -> bool {
+        self.gateway.schemas.is_denied(id)
+    }
+
     fn epoch(&self) -> Epoch {
         self.records.epoch()
     }

@@ -140,7 +140,13 @@ impl Node {
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
-            schemas: SchemaFinder::new(registry, check, inputs.clone(), &self.gateway.schemas),
+            schemas: SchemaFinder::new(
+                registry,
+                check,
+                checkpoint_store.clone(),
+                inputs.clone(),
+                &self.gateway.schemas,
+            ),
             timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty, &self.own.dir),
             gateway: self.gateway.clone(),
             log: log.clone(),

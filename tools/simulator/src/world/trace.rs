@@ -115,6 +115,7 @@ fn describe_input(input: &Input) -> String {
         Input::TimersFound(_) => "TimersFound".into(),
         Input::Calendar(time) => format!("{time:?}"),
         Input::Schema { id, .. } => format!("Schema {id}"),
+        Input::SchemaUnsettled { id, .. } => format!("SchemaUnsettled {id}"),
         Input::Flushed => "Flushed".into(),
         Input::Published(counts) => format!("Published {counts:?}"),
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),

@@ -163,9 +163,12 @@ impl Intakes {
         }
     }
 
-    /// Takes the schema registry's answer, and wakes what has waited for it.
-    pub fn handle_schema(&mut self, id: u32, resolution: Resolution, now: Duration) {
-        self.gate.handle_answer(id, resolution);
+    /// Takes the schema registry's answer, if it gave one, and wakes what has waited for it.
+    pub fn handle_schema(&mut self, id: u32, resolution: Option<Resolution>, now: Duration) {
+        match resolution {
+            Some(resolution) => self.gate.handle_answer(id, resolution),
+            None => self.gate.close_look_up(id),
+        }
         self.sources.wake(id, now);
         self.produced.wake(now);
     }

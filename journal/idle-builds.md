@@ -28,6 +28,8 @@ A refusal must never strike an ordinary deploy, so whatever is in doubt passes:
 - Both trials use the event's own time and one fixed set of the engine's rules. Of the engine's own rejections only the reason counts.
 - An event is applied only to the rows that it had, and not if it was a repeat. One that looks up other rows counts only by its keys.
 - So does one with a row that lacks a column. The first version refused a changed default that the documents allow, as an existing test showed.
+  That test failed once more, since a handler with the old row type gives a new row the default. So in a table with defaults, a new row counts only by its key.
+- Builds compare nothing if they differ in which tables have defaults, or if an index of 0.2.0 was rebuilt between them. (By reading.)
 - A trial gets one second, once in a process, and before the node takes part.
 
 A hotfix takes `version hotfix`, which records the digest of its own executable. The word could have stayed `POST /v1/checkpoints`, and

@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Application;
 use crate::erased::{
     CalendarTime, Declaration, Effects, EventPayload, LedgerTime, LookUps, Metadata, OutcomeFrame,
-    Outcomes, Rows, Status, StreamId, table_of,
+    Outcomes, Rows, Status, StreamId, TableSchema, table_of,
 };
 use crate::rules::Rules;
 use crate::unfetched::Unfetched;
@@ -107,14 +109,30 @@ impl Application {
             _ => note(effects.outcome().0),
         }
         effects.encode();
-        for (index, row) in
-            effects.writes().filter(|&(index, _)| !self.is_outcome(effects.key(index)))
-        {
-            note(effects.key(index));
+        for (index, row) in effects.writes() {
+            let key = effects.key(index);
+            let table = self.tables().get(usize::from(table_of(key).0))?;
+            // An index's entries follow from the rows.
+            if self.is_outcome(key) || table.index().is_some() {
+                continue;
+            }
+            note(key);
             note(&[row.is_some().into()]);
-            note(row.unwrap_or_default());
+            // A handler with an earlier row type leaves a new row's last columns to their defaults.
+            let is_new = kept.get(key).copied().flatten().is_none();
+            if !(is_new && table.may_have_defaults()) {
+                note(row.unwrap_or_default());
+            }
         }
         Some(conduct)
+    }
+
+    /// A digest of all beside the logic that shapes [`conduct`](Self::conduct). Two builds can be compared
+    /// only if they have the same.
+    pub fn conduct_basis(&self) -> u64 {
+        let defaults = Vec::from_iter(self.tables().iter().map(TableSchema::may_have_defaults));
+        let basis = (self.fingerprint(), self.has_partial_entries, defaults);
+        xxh3_64(&postcard::to_stdvec(&basis).expect("numbers can be serialized"))
     }
 
     /// Such a row takes defaults, which a build may change once no stored row needs them.

@@ -45,7 +45,8 @@ impl Trials {
             let work = move || {
                 let _turn = turn;
                 let events = KeptEvent::all_in(&samples);
-                let named = events.iter().map(|event| (event.name(application.version()), event));
+                let basis = application.conduct_basis();
+                let named = events.iter().map(|event| (event.name(basis), event));
                 let events = BTreeMap::from_iter(named);
                 known.lock().retain(|name, _| events.contains_key(name));
                 for (name, event) in events {
@@ -85,8 +86,9 @@ pub(crate) async fn change_of_logic(
     let mut samples = patiently(|| store.samples_of(node)).await?;
     samples.retain(|sample| usize::from(sample.stream.0) < application.streams().len());
     let own = Trials::default().run(application, samples.clone()).await?;
+    let basis = application.conduct_basis();
     let differs = |event: &KeptEvent| {
-        let name = event.name(version);
+        let name = event.name(basis);
         own.get(&name).zip(digests.get(&name)).is_some_and(|(own, saved)| own != saved)
     };
     Ok(KeptEvent::all_in(&samples).into_iter().find(differs).map(|event| {

@@ -57,12 +57,12 @@ impl<'a> KeptEvent<'a> {
         Some(Metadata::unpack(self.packed_metadata?)?.0)
     }
 
-    /// A digest of all that a trial in this version is given. Builds that name it differently merely
-    /// compare nothing.
-    pub(super) fn name(&self, version: u32) -> u64 {
+    /// A digest of all that a trial is given, on this [`basis`](Application::conduct_basis). Builds that
+    /// name it differently merely compare nothing.
+    pub(super) fn name(&self, basis: u64) -> u64 {
         let mut hasher = Xxh3::new();
         let KeptEvent { stream, epoch, value, rows, packed_metadata, calendar_ms } = self;
-        (version, stream.0, epoch.0, value, rows, packed_metadata, calendar_ms).hash(&mut hasher);
+        (basis, stream.0, epoch.0, value, rows, packed_metadata, calendar_ms).hash(&mut hasher);
         hasher.finish()
     }
 

@@ -210,6 +210,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [failures-under-load](failures-under-load.md): three tests that failed now and then, and their causes.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
+- [scheduling-the-check](scheduling-the-check.md): where the check's time goes, single tests scheduled by weight, and what is compiled only once.
 
 ## Measuring
 

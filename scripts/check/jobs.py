@@ -156,6 +156,13 @@ class Runner:
             tests = sum(each.passed + each.failed for each in outcomes)
             self.say(f"{verdict:6} {began_s:6.0f} {self.now_s():6.0f} {longest_s:8.0f} {cpu_s:6.0f} {tests:6}  {suite}")
 
+    def demand(self, suites: Iterable[str]) -> None:
+        """Counts a failure for each of these suites that has not run."""
+        for suite in suites:
+            if not self.outcomes.get(suite):
+                self.say(f"No test of {suite} has run. If it is gone, remove it from scripts/check/weights.py.")
+                self.record(Outcome(Job(suite, []), self.now_s(), 0, 0, passed=0, failed=1, kept_log=None))
+
     def print_heading(self) -> None:
         self.say(f"{'':6} {'from s':>6} {'to s':>6} {'longest':>8} {'CPU s':>6} {'tests':>6}")
 
@@ -174,7 +181,8 @@ class Runner:
         self.say(f"\nIt took {self.now_s():.0f} s and {cpu_minutes:.0f} CPU-minutes. Each test's time is in {times_file}")
         for outcome in outcomes:
             if outcome.failed:
-                self.say(f"FAILED {outcome.job}. Its output is above, and in {outcome.kept_log}")
+                kept = f", and in {outcome.kept_log}" if outcome.kept_log else ""
+                self.say(f"FAILED {outcome.job}. Its output is above{kept}")
         failed = sum(outcome.failed for outcome in outcomes)
         self.say(f"{sum(outcome.passed for outcome in outcomes)} passed, {failed} failed")
         return failed == 0

@@ -17,13 +17,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from harnesses import THREADS, Executable
-from jobs import IDLE, NICE, ROOT, Job, Runner
-from weights import QUICK_TARGETS, SIMULATIONS
+from jobs import CORES, IDLE, NICE, ROOT, Job, Runner
+from weights import QUICK_TARGETS, SIMULATIONS, WEIGHTS
 
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 WORKSPACE = ["--release", "--locked", "--workspace"]
 PROGRESS_INTERVAL_S = 120
-# Each takes every core, but ends with a few long seeds.
+# Most take every core, but end with a few long seeds, and some run their seeds in turn.
 SIMULATIONS_AT_ONCE = 2
 
 # The fast check compiles the workspace incrementally and with little optimisation. It shares the dependencies with
@@ -129,6 +129,8 @@ class Check:
         command = ["cargo", "build", *WORKSPACE, "--lib", "--bins", "--tests", "--examples", "--timings"]
         if not self.build(Job("build", command), take):
             return
+        # Tests need the other cores from now on.
+        os.environ["CARGO_BUILD_JOBS"] = str(max(1, CORES // 2))
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
         self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))
         rustdoc = [*NICE, "cargo", "doc", *WORKSPACE, "--no-deps"]
@@ -160,12 +162,16 @@ def main() -> bool:
     threading.Thread(target=check.show_progress, daemon=True).start()
     check.runner.print_heading()
     try:
-        check.run_fast() if "--fast" in sys.argv else check.run_all()
-        if any(outcome.failed for outcome in check.runner.outcomes["build"]):
+        is_fast = "--fast" in sys.argv
+        check.run_fast() if is_fast else check.run_all()
+        is_built = not any(outcome.failed for outcome in check.runner.outcomes["build"])
+        if not is_built:
             check.simulators.shutdown(cancel_futures=True)
         for future in check.begun:
             if not future.cancelled():
                 future.result()
+        if is_built and not is_fast:
+            check.runner.demand([*WEIGHTS, *sorted(SIMULATIONS)])
     except Exception:
         sys.excepthook(*sys.exc_info())
         check.abort(2)

@@ -18,11 +18,12 @@ def summary(passed, failed):
 
 
 class Verdicts(unittest.TestCase):
-    def report(self, *jobs):
+    def report(self, *jobs, demanded=()):
         runner = Runner()
         said = []
         with tempfile.TemporaryDirectory() as folder, patch("tempfile.tempdir", folder), patch.object(runner, "say", said.append):
             runner.run_by_weight(list(jobs))
+            runner.demand(demanded)
             has_passed = runner.conclude(Path(folder, "times.tsv"))
         return has_passed, said
 
@@ -40,6 +41,10 @@ class Verdicts(unittest.TestCase):
     def test_a_test_that_did_not_run_has_failed(self):
         has_passed, said = self.report(shell(summary(0, 0), test="absent"))
         self.assertEqual((has_passed, said[-1]), (False, "0 passed, 1 failed"))
+
+    def test_a_suite_that_was_not_found_has_failed(self):
+        has_passed, said = self.report(shell("true"), demanded=["suite", "absent"])
+        self.assertEqual((has_passed, said[-1]), (False, "1 passed, 1 failed"))
 
     def test_a_suite_that_dies_after_its_summary_has_failed(self):
         has_passed, said = self.report(shell(f"{summary(2, 0)}; kill -KILL $$", has_summaries=True))

@@ -1,4 +1,5 @@
 """What each suite needs. A suite that is not named here still runs, with the usual weight.
+The full check fails if one that is named here has not run.
 
 The check prints each suite's longest test and its CPU time, and writes every test's to check-times.tsv.
 """

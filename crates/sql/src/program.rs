@@ -1,0 +1,196 @@
+//! A compiled application, and the three steps of an event.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::code::{Check, Routine};
+use crate::run::{self, Applier, Declarer};
+use crate::{
+    Arena, Column, Declared, IndexSchema, Refusal, Row, Rows, Scope, TableSchema, Value, Verdict,
+    json,
+};
+
+/// An application. Everything is listed in the order in which the file defines it.
+#[derive(Debug, Default)]
+pub struct Program {
+    /// The tables and outputs.
+    pub tables: Vec<TableSchema>,
+    /// The indexes, including `UNIQUE` constraints.
+    pub indexes: Vec<IndexSchema>,
+    /// The streams.
+    pub streams: Vec<Stream>,
+}
+
+/// A stream, and the procedure that runs its events.
+#[derive(Debug)]
+pub struct Stream {
+    /// Its name, which is the procedure's.
+    pub name: String,
+    /// Its partitions.
+    pub partitions: u32,
+    /// For how long an id is remembered.
+    pub once_per_id: Option<Duration>,
+    /// Whether any procedure sets or cancels its timers.
+    pub has_timers: bool,
+    /// The `IN` and `INOUT` parameters, named as in an event.
+    pub inputs: Vec<Column>,
+    /// The `OUT` and `INOUT` parameters other than the reason, named as in a result.
+    pub outputs: Vec<Column>,
+    /// The input that is the event's id.
+    pub id: Option<usize>,
+    /// The tables and outputs that its events may touch, and whether they may write each.
+    pub tables: Vec<(usize, bool)>,
+    pub(crate) procedure: Arc<Routine>,
+    /// The parameter of each input, of each output, and of the reason.
+    pub(crate) input_parameters: Vec<usize>,
+    pub(crate) output_parameters: Vec<usize>,
+    pub(crate) reason_parameter: Option<usize>,
+    /// The `ASSERT`s, which see the procedure's frame. Each is named by its detail.
+    pub(crate) assertions: Vec<Check>,
+}
+
+/// A well-formed event.
+#[derive(Clone, Copy, Debug)]
+pub struct Arguments<'a> {
+    /// A value for each of [`Stream::inputs`].
+    pub values: Row<'a>,
+    /// What `ledgerline.is_scheduled()` returns. Set it before declaring a timer's event.
+    pub is_scheduled: bool,
+}
+
+impl Arguments<'_> {
+    /// Whether a repeat of an id has the first event's arguments, in value: `1.0` equals `1.00`.
+    pub fn equals(&self, other: &Arguments) -> bool {
+        fn equal(left: &[Value], right: &[Value]) -> bool {
+            left.len() == right.len()
+                && left.iter().zip(right).all(|pair| match pair {
+                    (Value::Row(left), Value::Row(right))
+                    | (Value::Array(left), Value::Array(right)) => equal(left, right),
+                    (left, right) => {
+                        left == right || left.compare(right).is_some_and(|order| order.is_eq())
+                    }
+                })
+        }
+        equal(self.values, other.values)
+    }
+}
+
+impl Program {
+    /// The position of the stream with this name.
+    pub fn stream_named(&self, name: &str) -> Option<usize> {
+        self.streams.iter().position(|stream| stream.name == name)
+    }
+}
+
+impl Stream {
+    /// Reads an event's JSON, and checks its domains and the procedure's `ASSERT`s.
+    pub fn parse<'a>(
+        &'a self,
+        json: &'a [u8],
+        arena: &'a Arena,
+    ) -> Result<Arguments<'a>, Refusal<'a>> {
+        arena.begin_step();
+        self.parse_within_step(json, arena)
+    }
+
+    pub(crate) fn parse_within_step<'a>(
+        &'a self,
+        json: &'a [u8],
+        arena: &'a Arena,
+    ) -> Result<Arguments<'a>, Refusal<'a>> {
+        let values = json::read_event(json, &self.inputs, arena)?;
+        if !self.assertions.is_empty() {
+            let mut frame = run::frame(self.assertions[self.assertions.len() - 1].frame_size);
+            self.bind(values, &mut frame);
+            for assertion in &self.assertions {
+                if !matches!(
+                    run::evaluate(&assertion.condition, &mut frame, arena),
+                    Ok(Value::Bool(true))
+                ) {
+                    return Err(Refusal::malformed(&*assertion.name));
+                }
+            }
+        }
+        Ok(Arguments { values, is_scheduled: false })
+    }
+
+    /// Replaces `declared` with all that the event may touch, whatever the rows hold.
+    pub fn declare<'a>(
+        &'a self,
+        program: &'a Program,
+        event: Arguments<'a>,
+        arena: &'a Arena,
+        declared: &mut Declared<'a>,
+    ) {
+        arena.begin_step();
+        declared.clear();
+        let mut frame = run::frame(self.procedure.frame_size);
+        self.bind(event.values, &mut frame);
+        if Declarer::run(program, &self.procedure, &mut frame, event.is_scheduled, arena, declared)
+        {
+            return;
+        }
+        // It passed a limit, perhaps on a path that the rows will rule out.
+        for &(table, writes) in &self.tables {
+            let schema = &program.tables[table];
+            let is_output = schema.output_partitions.is_some();
+            declared.add_scope(
+                if is_output { Scope::Output(table) } else { Scope::Table(table) },
+                writes,
+            );
+            for &index in &schema.indexes {
+                declared.add_scope(Scope::Index(index), writes);
+            }
+        }
+    }
+
+    /// Runs the event, as one `CALL` alone in a transaction.
+    pub fn apply<'a>(
+        &'a self,
+        program: &'a Program,
+        event: Arguments<'a>,
+        arena: &'a Arena,
+        declared: &Declared<'a>,
+        rows: &mut impl Rows<'a>,
+    ) -> Result<Verdict<'a>, Refusal<'a>> {
+        arena.begin_step();
+        let mut frame = run::frame(self.procedure.frame_size);
+        self.bind(event.values, &mut frame);
+        Applier::run(
+            program,
+            &self.procedure,
+            &mut frame,
+            event.is_scheduled,
+            arena,
+            declared,
+            rows,
+        )?;
+        if let Some(Value::Text(reason)) = self.reason_parameter.map(|reason| frame[reason]) {
+            return Ok(Verdict::Rejected(reason));
+        }
+        let outputs = arena.nulls(self.outputs.len())?;
+        for (output, &parameter) in outputs.iter_mut().zip(&self.output_parameters) {
+            *output = frame[parameter];
+        }
+        Ok(Verdict::Applied(outputs))
+    }
+
+    /// Appends an applied event's outputs as a JSON object.
+    pub fn write_outputs(&self, outputs: Row, out: &mut Vec<u8>) {
+        json::write_object(&self.outputs, outputs, out);
+    }
+
+    #[inline]
+    fn bind<'a>(&self, inputs: Row<'a>, frame: &mut [Value<'a>]) {
+        for (input, &parameter) in inputs.iter().zip(&self.input_parameters) {
+            frame[parameter] = *input;
+        }
+    }
+}
+
+impl TableSchema {
+    /// Appends a row as a JSON object, which is the value of an output's record.
+    pub fn write_json(&self, row: Row, out: &mut Vec<u8>) {
+        json::write_object(&self.row.fields, row, out);
+    }
+}

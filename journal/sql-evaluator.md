@@ -1,0 +1,28 @@
+# One interpreter declares and applies SQL events
+
+**Problem.** Every rule and every repair had to be written in Rust. An application should be one SQL file that behaves
+as it does in PostgreSQL, names its keys before it runs, and keeps 70% of the Rust Tallyway's rate. This entry covers the
+compiler and evaluator, `crates/sql`. Its [README](../crates/sql/README.md) lists its limits and refusals.
+
+**Not built.** The connection to the engine, the commands, versions (and so the code `incompatible`), the wire protocol,
+and the store of ids behind `once_per_id`. The crate only describes that window, and compares two events' arguments.
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Values | Reference counts; borrowing from an arena | Borrowing. Values are `Copy`, and text is never copied from an event or a row. The cost is that `array_append` in a loop takes quadratic memory, hence a limit of 256 MiB. |
+| Code | Closures; trees | Trees, because declaring and the proof that timers' names are known walk the same code. Closures were not measured here. |
+| Declaring | A second analysis; the same interpreter with an unknown value | The same interpreter, so that the two cannot drift apart. The tests' ledger panics on any undeclared key, scope, index entry or timer. |
+| Rows | A slot for each statement; a slot for each key | For each key, found by comparing with the declared keys, because two expressions can name one row. |
+| Deep files | Counting brackets; a large stack and a limit on tokens | The latter. `1+1+…` has no brackets, and PostgreSQL's C code recurses on it. |
+| The workspace | A member; one of its own | Its own, for now. pg_query's build script adds features to `regex`, `itertools` and `bitflags`, which RocksDB's build script shares, so joining rebuilds RocksDB once in every target folder. |
+
+## What PostgreSQL showed
+
+Seeded random programs run in both, and every result and table is compared. They found:
+
+- `ROW(a, b)::t IS NOT NULL` is planned field by field, so a later field's domain may never be checked. We now do the same.
+- `WHERE integer_key = numeric_expression` uses no index, so PostgreSQL evaluates the expression only if the table has
+  some row. No evaluator that reads only declared keys can copy that. The generator's keys therefore cannot fail.
+- A loop from -2^31 is `too_large` here, and kept PostgreSQL busy for minutes. The generator's loops are now short.

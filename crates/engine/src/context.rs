@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub now: Duration,
     /// The shell's last word on the calendar. Results depend only on what batches carry.
     pub calendar: Option<CalendarTime>,
+    /// A calendar time that has surely come, even if the order log is further.
+    pub surely_come: CalendarTime,
     /// Whether events wait for that word.
     pub awaits_calendar: bool,
     /// This replica has done all its duties up to this epoch.

@@ -51,10 +51,10 @@ pub enum Input {
         /// What the registry has said.
         resolution: Resolution,
     },
-    /// A calendar time that has surely come, and only just; `None` if the shell knows none. Batches
-    /// carry the last that was given. No events are ordered after a `None`, nor before the first
-    /// time if the application has timers.
-    Calendar(Option<CalendarTime>),
+    /// The calendar times between which the present lies; `None` if the shell knows none. Batches
+    /// carry the last end that was given, and a timer is offered only once the start has reached it.
+    /// No events are ordered after a `None`, nor before the first time if the application has timers.
+    Calendar(Option<std::ops::RangeInclusive<CalendarTime>>),
     /// The state store has tables that could be resident. [`Output::ReadyForTables`] answers it.
     TablesOffered,
     /// By how many bytes a resident table may grow from now on; `None` if its memory is needed. It

@@ -36,17 +36,30 @@ pub struct Notice {
     pub sighting: Option<u64>,
     /// Whether it has Kafka, and can use it.
     pub reaches_kafka: bool,
+    /// The calendar time by its count, if it knows that.
+    pub counted: Option<CountedTime>,
+}
+
+/// A node's count of the calendar time, up to a second ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CountedTime {
+    /// Since 1970.
+    pub time: Duration,
+    /// So much of it is a long outage that nobody has confirmed.
+    pub unconfirmed: Duration,
 }
 
 impl Notice {
     fn encode(&self) -> Bytes {
-        let Notice { token, reference, sighting, reaches_kafka } = *self;
+        let Notice { token, reference, sighting, reaches_kafka, counted } = *self;
         let flags = [reference.is_some(), sighting.is_some(), reaches_kafka].map(u8::from);
         let mut bytes = [&[NOTICE][..], &flags].concat();
         bytes.put_u64_le(token);
         bytes.put_u16_le(reference.map_or(0, |node| node.shard.0));
         bytes.put_u8(reference.map_or(0, |node| node.replica));
         bytes.put_u64_le(sighting.unwrap_or(0));
+        let spans = counted.map(|counted| [counted.time, counted.unconfirmed]).unwrap_or_default();
+        spans.iter().for_each(|span| bytes.put_u64_le(span.as_millis() as u64));
         bytes.into()
     }
 
@@ -56,11 +69,15 @@ impl Notice {
             bytes.split_first_chunk()?;
         let token = rest.try_get_u64_le().ok()?;
         let (shard, replica) = (ShardId(rest.try_get_u16_le().ok()?), rest.try_get_u8().ok()?);
+        let sighting = rest.try_get_u64_le().ok()?;
+        let time = Duration::from_millis(rest.try_get_u64_le().ok()?);
+        let unconfirmed = Duration::from_millis(rest.try_get_u64_le().ok()?);
         Some(Notice {
             token,
             reference: (has_reference == 1).then_some(NodeId { shard, replica }),
-            sighting: (has_sighting == 1).then_some(rest.try_get_u64_le().ok()?),
+            sighting: (has_sighting == 1).then_some(sighting),
             reaches_kafka: reaches_kafka == 1,
+            counted: (!time.is_zero()).then_some(CountedTime { time, unconfirmed }),
         })
     }
 }

@@ -243,6 +243,11 @@ impl<'a> Firing<'a> {
         name_in(self.key).unwrap_or_default()
     }
 
+    /// Whether it is of an enqueued event, which waits for no time.
+    pub fn is_enqueued(self) -> bool {
+        split_enqueued(self.name()).is_some()
+    }
+
     pub(crate) fn digest(self) -> u64 {
         xxh3_64(self.row)
     }

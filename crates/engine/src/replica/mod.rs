@@ -93,6 +93,7 @@ impl Replica {
             setup: Arc::new(setup),
             now,
             calendar: None,
+            surely_come: Default::default(),
             awaits_calendar: false,
             done,
             begun: done,

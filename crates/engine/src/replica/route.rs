@@ -64,7 +64,9 @@ impl Replica {
                 lane.sequencer.intakes.handle_schema(id, resolution, context.now);
             }
             Input::Calendar(time) => {
-                (context.calendar, context.awaits_calendar) = (time, time.is_none());
+                context.awaits_calendar = time.is_none();
+                context.calendar = time.as_ref().map(|time| *time.end());
+                context.surely_come = time.map_or(context.surely_come, |time| *time.start());
             }
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),

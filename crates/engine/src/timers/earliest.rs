@@ -14,6 +14,9 @@ const OVERHEAD_BYTES: usize = 128;
 /// The end of 1970. A load dates enqueued events before that only so that they run first.
 const REAL_TIMES_FROM: CalendarTime = CalendarTime(365 * 86_400_000);
 
+/// Enqueued events overtake a timer that is held for longer than this.
+const BRIEF_HOLD_MS: u64 = 1000;
+
 /// When a timer is due, and the bytes of its [`Firing`].
 pub(super) type Timer = (CalendarTime, Arc<[u8]>);
 
@@ -30,13 +33,16 @@ pub(super) struct Earliest {
     horizon: Option<Timer>,
     /// How many it held when it last left one out.
     count_when_full: usize,
+    /// No enqueued event is due before this, so a search for those can skip the timers that are held.
+    enqueued_from: CalendarTime,
 }
 
 impl Earliest {
     /// Those of a shard that has none.
     pub fn new(seed: u64, most_bytes: usize) -> Earliest {
         let (in_order, by_key, bytes, horizon, count_when_full) = Default::default();
-        Earliest { in_order, by_key, seed, bytes, most_bytes, horizon, count_when_full }
+        let enqueued_from = CalendarTime(u64::MAX);
+        Earliest { in_order, by_key, seed, bytes, most_bytes, horizon, count_when_full, enqueued_from }
     }
 
     /// Those of a shard that has yet to look.
@@ -65,6 +71,9 @@ impl Earliest {
         if self.horizon.as_ref().is_some_and(|horizon| timer >= *horizon) {
             return;
         }
+        if firing.due < self.enqueued_from && firing.is_enqueued() {
+            self.enqueued_from = firing.due;
+        }
         let hash = self.hash(key);
         self.bytes += timer.1.len() + OVERHEAD_BYTES;
         self.by_key.insert_unique(hash, (hash, timer.clone()), |(hash, _)| *hash);
@@ -86,9 +95,27 @@ impl Earliest {
         }
     }
 
-    /// The firings of those that are due by `now`.
-    pub fn due(&self, now: CalendarTime) -> impl Iterator<Item = &[u8]> {
-        self.in_order.iter().take_while(move |(due, _)| *due <= now).map(|(_, bytes)| &**bytes)
+    /// Up to `most` firings of those that are due by the order log's time, `logged`. That may be ahead,
+    /// so a timer is held until its time has `surely_come`. Also returns when the first held one is due.
+    pub fn due(
+        &mut self,
+        (logged, surely_come): (CalendarTime, CalendarTime),
+        most: usize,
+    ) -> (Vec<&[u8]>, Option<CalendarTime>) {
+        let is_logged = |timer: &&Timer| timer.0 <= logged;
+        let is_free = |timer: &&Timer| timer.0 <= surely_come || is_enqueued(timer);
+        let mut in_order = self.in_order.iter().take_while(is_logged).take(most).peekable();
+        let mut due = Vec::from_iter(std::iter::from_fn(|| in_order.next_if(is_free)));
+        let held = in_order.next();
+        if let Some(held) = held.filter(|held| held.0.0 - surely_come.0 > BRIEF_HOLD_MS) {
+            let from = (self.enqueued_from, Arc::default()).max(held.clone());
+            let later = self.in_order.range(from..).take_while(is_logged);
+            let free = due.len();
+            due.extend(later.filter(|timer| is_enqueued(timer)).take(most - free));
+            let first = due.iter().find(|timer| is_enqueued(timer));
+            self.enqueued_from = first.map_or(CalendarTime(logged.0.saturating_add(1)), |timer| timer.0);
+        }
+        (due.into_iter().map(|(_, bytes)| &**bytes).collect(), held.map(|timer| timer.0))
     }
 
     /// When the first is due that is not by `now`.
@@ -122,6 +149,10 @@ impl Earliest {
     pub fn into_timers(self) -> impl Iterator<Item = Timer> + Send {
         self.in_order.into_iter().chain(self.by_key.into_iter().map(|(_, timer)| timer))
     }
+}
+
+fn is_enqueued((_, bytes): &Timer) -> bool {
+    Firing::read(bytes).is_some_and(Firing::is_enqueued)
 }
 
 fn key_of((_, bytes): &Timer) -> &[u8] {

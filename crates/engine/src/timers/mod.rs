@@ -152,9 +152,15 @@ impl Timers {
 
     /// The first firings that are due. They include those that are ordered and have yet to run, so
     /// however many timers are due, about two batches of them are in flight.
-    fn due(&self, context: &Context) -> Vec<u8> {
+    fn due(&mut self, context: &Context) -> Vec<u8> {
         let (settings, mut firings) = (context.settings(), Vec::new());
-        for firing in self.earliest.due(self.calendar).take(settings.batch_events.min(4096) * 2) {
+        let times = (self.calendar, context.surely_come);
+        let (due, held) = self.earliest.due(times, settings.batch_events.min(4096) * 2);
+        if let Some(held) = held {
+            let wait = Duration::from_millis(held.0 - context.surely_come.0);
+            self.repeat_at = context.now + wait.min(REPEAT);
+        }
+        for firing in due {
             firings.put_bytes(firing);
             if firings.len() >= settings.batch_bytes / 2 {
                 break;

@@ -3,6 +3,7 @@
 mod backup;
 mod certificates;
 mod checkpoints;
+mod clocks;
 mod doctor;
 mod failover;
 mod from_backup;
@@ -83,6 +84,9 @@ pub enum Command {
     /// Shows or changes the settings that the ledger owns, such as its retention.
     #[command(subcommand)]
     Settings(settings::Settings),
+    /// Confirms that the ledger's clocks are right, after a correction or a long outage.
+    #[command(subcommand)]
+    Clocks(clocks::Clocks),
     /// Gives a running cluster zones, or replaces a zone that will not return.
     #[command(subcommand)]
     Zones(zones::Zones),
@@ -109,6 +113,7 @@ impl Command {
         match self {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
+            Self::Clocks(command) => command.run().await,
             Self::Doctor(command) => command.run(application).await,
             Self::Init(command) => {
                 application.check_overflow()?;

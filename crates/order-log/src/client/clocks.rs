@@ -1,30 +1,44 @@
 //! Reading the servers' wall clocks often, for a caller that must not go by a clock of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
 use super::Client;
 use crate::wire::{Request, Response};
 
 /// A reading counts for this long after it was asked for.
 const FRESH: Duration = Duration::from_secs(2);
+/// The wait between two rounds of readings doubles from the first of these to the second. A caller that
+/// has just started needs a quick answer, to know the time closely.
+const FIRST_WAIT: Duration = Duration::from_millis(5);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// What the servers' wall clocks last showed.
+/// What each server's wall clock last showed.
 #[derive(Clone, Default)]
-pub struct ClockReadings {
-    /// For each server, milliseconds since 1970, and when it was asked.
-    shown: BTreeMap<String, (u64, Instant)>,
+pub struct ClockReadings(BTreeMap<String, ClockReading>);
+
+#[derive(Clone, Copy)]
+struct ClockReading {
+    /// Since 1970.
+    shown: Duration,
+    /// These two are by the caller's uptime.
+    asked_at: Duration,
+    answered_at: Duration,
 }
 
 impl ClockReadings {
-    /// The fresh ones. Nothing is added for their age, so each clock has reached what it shows here.
-    pub fn fresh(&self) -> impl Iterator<Item = (String, u64)> {
-        let fresh = self.shown.iter().filter(|(_, (_, asked_at))| asked_at.elapsed() < FRESH);
-        fresh.map(|(name, (shown_ms, _))| (name.clone(), *shown_ms))
+    /// For each fresh reading, the times between which its clock is at this uptime.
+    pub fn fresh(&self, uptime: Duration) -> impl Iterator<Item = RangeInclusive<Duration>> {
+        let since = move |then| uptime.saturating_sub(then);
+        let fresh = self.0.values().filter(move |reading| since(reading.asked_at) < FRESH);
+        fresh.map(move |&ClockReading { shown, asked_at, answered_at }| {
+            shown + since(answered_at)..=shown + since(asked_at)
+        })
     }
 }
 
@@ -41,44 +55,54 @@ impl Client {
         }
     }
 
-    /// Asks every server for its time this often, and calls `report` after each answer. A server that
-    /// is slow delays no other.
+    /// Keeps asking every server for its time, and calls `report` after each answer. A server that is
+    /// slow delays no other.
     pub async fn read_clocks(
         &self,
-        every: Duration,
+        uptime: fn() -> Duration,
         mut report: impl FnMut(&ClockReadings),
     ) -> std::convert::Infallible {
-        let (mut readings, mut asked) = (ClockReadings::default(), Vec::<String>::new());
-        let (mut ticks, mut calls) = (interval(every), FuturesUnordered::new());
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut readings = ClockReadings::default();
+        let mut asked = BTreeSet::<String>::new();
+        let mut calls = FuturesUnordered::new();
+        let mut directory = self.shared.directory.subscribe();
+        let mut wait = FIRST_WAIT;
+        let mut round_at = Instant::now();
         loop {
             tokio::select! {
                 biased;
                 Some((name, reading)) = calls.next() => {
-                    asked.retain(|it| *it != name);
+                    asked.remove(&name);
                     if let Some(reading) = reading {
-                        readings.shown.insert(name, reading);
+                        readings.0.insert(name, reading);
                         report(&readings);
                     }
                 }
-                _ = ticks.tick() => {
-                    let directory = self.shared.directory.borrow();
-                    for name in directory.answering() {
-                        if !asked.contains(name) {
-                            asked.push(name.clone());
-                            calls.push(self.read_clock(name.clone()));
+                () = sleep_until(round_at) => {
+                    for name in directory.borrow().answering() {
+                        if asked.insert(name.clone()) {
+                            calls.push(self.read_clock(name.clone(), uptime));
                         }
+                    }
+                    round_at = Instant::now() + wait;
+                    wait = LONGEST_WAIT.min(wait * 2);
+                }
+                Ok(()) = directory.changed() => {
+                    let is_unread = |name| !readings.0.contains_key(name) && !asked.contains(name);
+                    if directory.borrow().answering().any(is_unread) {
+                        (round_at, wait) = (Instant::now(), FIRST_WAIT);
                     }
                 }
             }
         }
     }
 
-    async fn read_clock(&self, name: String) -> (String, Option<(u64, Instant)>) {
+    async fn read_clock(&self, name: String, uptime: fn() -> Duration) -> (String, Option<ClockReading>) {
         // No view has this version, so the answer comes at once.
-        let (request, asked_at) = (Request::Watch { version: u64::MAX }, Instant::now());
+        let request = Request::Watch { version: u64::MAX };
+        let asked_at = uptime();
         let reading = match self.shared.peers.call(&name, request, FRESH).await {
-            Ok(Response::View(view)) => Some((view.clock.as_millis() as u64, asked_at)),
+            Ok(Response::View(view)) => Some(ClockReading { shown: view.clock, asked_at, answered_at: uptime() }),
             _ => None,
         };
         (name, reading)

@@ -1,61 +1,75 @@
-//! The calendar time at which this machine booted, by the log servers' clocks.
-//!
-//! It is kept in the node's folder, so that the next process can count on from it. That process may
-//! hear only two clocks that disagree. No wall clock enters it, and a reboot voids it.
+//! A node's note of its count, in its folder, from which its next process counts on.
 
-use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
-use super::TOLERATED_MS;
+use ledgerline_checkpoints::{CheckpointStore, Files};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Calendar;
+use super::reckoning::{Count, Reckoning, TimeBounds};
 use crate::uptime::since_boot;
 
 const FILE: &str = "boot-time";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The next process cannot vouch for the uptime since the last note.
+const NOTE_EVERY: Duration = Duration::from_secs(10);
 
-pub(super) struct BootTime {
-    path: PathBuf,
+#[derive(Serialize, Deserialize)]
+struct BootNote {
+    /// `None` on a system without such ids, where every start counts as a reboot.
     boot_id: Option<String>,
-    /// Milliseconds since 1970.
-    booted_ms: Option<u64>,
+    uptime: Duration,
+    earliest: Duration,
+    latest: Duration,
+    unconfirmed: Duration,
 }
 
-impl BootTime {
-    /// A file that is missing, damaged or of another boot says nothing.
-    pub fn read(folder: &Path) -> BootTime {
-        let (path, boot_id) = (folder.join(FILE), fs::read_to_string(BOOT_ID).ok());
-        let text = fs::read_to_string(&path).unwrap_or_default();
-        let booted_ms = boot_id.as_ref().and_then(|id| text.strip_prefix(id)?.parse().ok());
-        BootTime { path, boot_id, booted_ms }
-    }
+fn boot_id() -> Option<String> {
+    std::fs::read_to_string(BOOT_ID).ok()
+}
 
-    /// The calendar time by now.
-    pub fn count_on_ms(&self) -> Option<u64> {
-        self.booted_ms.map(|ms| ms.saturating_add(since_boot().as_millis() as u64))
-    }
+/// What the node with this folder last knew. A note that is missing or damaged says nothing.
+pub(super) fn read(folder: &Path, store: &CheckpointStore) -> Option<Reckoning> {
+    let bytes = std::fs::read(folder.join(FILE)).ok()?;
+    let note: BootNote = store.files().decode(FILE, &bytes).ok()?;
+    let is_this_boot =
+        note.boot_id.is_some() && note.boot_id == boot_id() && note.uptime <= since_boot();
+    let time = TimeBounds { earliest: note.earliest, latest: note.latest };
+    let count = Count { time, unconfirmed: note.unconfirmed };
+    Some(Reckoning::resuming(count, is_this_boot.then_some(note.uptime)))
+}
 
-    /// Notes that it is this time now. It writes only when the clocks have been set or have drifted.
-    pub fn note(&mut self, time_ms: u64) {
-        if self.count_on_ms().is_some_and(|ms| ms.abs_diff(time_ms) <= TOLERATED_MS / 2) {
-            return;
-        }
-        let booted_ms = time_ms.saturating_sub(since_boot().as_millis() as u64);
-        self.booted_ms = Some(booted_ms);
-        if let Some(id) = &self.boot_id
-            && let Err(error) = fs::write(&self.path, format!("{id}{booted_ms}"))
+/// Keeps the note current.
+pub(super) async fn keep(calendar: Arc<Calendar>, folder: PathBuf) {
+    let boot_id = boot_id();
+    let mut has_failed = false;
+    loop {
+        _ = timeout(NOTE_EVERY, calendar.has_changed.notified()).await;
+        let uptime = since_boot();
+        let Some(Count { time, unconfirmed }) = calendar.count(uptime) else { continue };
+        let TimeBounds { earliest, latest } = time;
+        let note = BootNote { boot_id: boot_id.clone(), uptime, earliest, latest, unconfirmed };
+        let path = folder.join(FILE);
+        let Ok(written) = spawn_blocking(move || write(&path, &note)).await else { return };
+        if let Err(error) = &written
+            && !has_failed
         {
-            tracing::warn!("cannot note the time in {}: {error}", self.path.display());
+            tracing::warn!("cannot note the time in {}: {error}", folder.display());
         }
+        has_failed = written.is_err();
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_time_of_another_boot_says_nothing() {
-        let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join(FILE), "another boot\n1800000000000").unwrap();
-        assert_eq!(BootTime::read(folder.path()).count_on_ms(), None);
-    }
+/// A power cut leaves this note or an earlier one.
+fn write(path: &Path, note: &BootNote) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = std::fs::File::create(&draft)?;
+    file.write_all(&Files::encode(note))?;
+    file.sync_data()?;
+    std::fs::rename(draft, path)
 }

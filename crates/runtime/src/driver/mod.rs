@@ -260,9 +260,9 @@ impl Driver {
                 let input = input.or_else(stop_for_divergence)?;
                 gate.handle(&mut self.replica, input, self.started.elapsed());
             }
-            // After the inputs, so that no event gets a time from before a pause that it was sent after.
+            // After the inputs, so that no event gets a time from before it arrived.
             let now = self.started.elapsed();
-            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
+            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order) {
                 self.replica.handle(time, now);
             }
             if reviewed.replace(self.stored) != Some(self.stored)

@@ -133,7 +133,7 @@ pub struct Gateway {
     pub(crate) settings: Mutex<Option<ledgerline_config::LedgerSettings>>,
     /// How the node's file differs from the ledger's settings, if it does.
     pub(crate) settings_alert: Mutex<Option<ledgerline_support::Alert>>,
-    pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
+    pub(crate) calendar: Arc<crate::calendar::Calendar>,
     /// The newest epoch that every lane is known to have logged.
     logged: AtomicU64,
     /// Whether the running replica has caught up since its start.
@@ -369,6 +369,15 @@ impl Gateway {
         self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await
     }
 
+    /// Takes the clocks' time on an operator's word, and returns it.
+    pub fn confirm_clocks(&self) -> Result<ledgerline_api::Timestamp, Failure> {
+        let no_time = || Failure::Unavailable("it hears no majority of clocks that agree".into());
+        let time_ms = self.calendar.confirm().ok_or_else(no_time)?.0;
+        let time = ledgerline_backup::shown(time_ms);
+        tracing::info!("an operator has confirmed that the time is {time}");
+        Ok(time)
+    }
+
     /// What this node knows about poison events. The replica's progress is read last, so that it
     /// comes from a replica that started after the reported fence.
     pub async fn testify(&self) -> Testimony {
@@ -426,7 +435,7 @@ impl Gateway {
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
                 status.alerts.extend(self.schemas.alert(&self.name));
                 status.alerts.extend(self.metrics.misfit_alert());
-                self.calendar.lock().report(&self.name, &mut status);
+                self.calendar.report(&self.name, &mut status);
                 status.problems.extend(running.awaited_feed.iter().map(|feed| {
                     format!(
                         "the change feed `{feed}` is not on yet; if that lasts, run `layout apply`"

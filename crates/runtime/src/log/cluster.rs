@@ -185,7 +185,7 @@ impl Order for ClusterOrder {
     }
 
     fn clock_readings(&self) -> Option<ledgerline_order_log::ClockReadings> {
-        self.order.clock_readings.as_ref().map(|readings| readings.borrow().clone())
+        Some(self.order.clock_readings.borrow().clone())
     }
 
     fn clocks(&self) -> Option<Vec<(String, u64)>> {

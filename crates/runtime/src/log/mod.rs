@@ -67,7 +67,7 @@ pub trait Order: Send + Sync {
         servers > 1
     }
 
-    /// What the log servers' clocks have shown just now, if there are any and timers depend on them.
+    /// What the log servers' clocks have shown just now, if there are any.
     fn clock_readings(&self) -> Option<ClockReadings> {
         None
     }

@@ -133,14 +133,18 @@ impl Node {
             self.memory(),
             inputs.clone(),
         ));
-        // A replay is told no time, so that it fires no timer.
-        let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
-        let duty = Duty::of(first_lane, application.has_timers());
+        let duty = match self.only_replays {
+            true => Duty::None,
+            false => Duty::of(identity.layout.lanes_of(node.shard).next(), application.has_timers()),
+        };
+        // No node of a new ledger knows the time.
+        let has_witnesses = identity.layout.all_nodes().count() > 1
+            && !checkpoint.calendar().is_unknown();
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
             schemas: SchemaFinder::new(registry, check, inputs.clone(), &self.gateway.schemas),
-            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty, &self.own.dir),
+            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty, (&self.own.dir, checkpoint_store), (bulletins.clone(), has_witnesses)),
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),

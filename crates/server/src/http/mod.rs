@@ -188,6 +188,7 @@ fn router(
         .routes(routes!(outputs::read_records))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
+        .routes(routes!(operations::confirm_clocks))
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_reconfiguration))
         .routes(routes!(operations::save_samples))

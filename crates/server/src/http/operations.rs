@@ -139,6 +139,22 @@ pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Er
     Ok("they will be written\n")
 }
 
+/// Confirm that the ledger's clocks are right
+///
+/// `clocks confirm` calls this. The node takes the time that the clocks show, and fires every timer
+/// that is due by it.
+#[utoipa::path(
+    post,
+    path = "/v1/clocks/confirm",
+    responses(
+        (status = 200, description = "The time from which it counts on"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn confirm_clocks(State(api): Shared) -> Result<String, Error> {
+    Ok(format!("{}\n", api.gateway.confirm_clocks()?))
+}
+
 /// Record an operator's decision about a held partition
 ///
 /// The commands that release a partition call this, after checking that the decision fits. Use

@@ -32,6 +32,7 @@ impl World<'_> {
         let (wait, lag_ms) = (millis(dice.pick(&[0, 0, 300])), dice.within(0..=LONGEST_LAG_MS));
         let process = self.process(id);
         let time = (now >= process.started_at + wait).then(|| calendar_at(now, lag_ms));
+        let time = time.map(|time| time..=time);
         process
             .replica
             .handle(Input::Calendar(time), now + process.clock_lead + process.clock_leap);

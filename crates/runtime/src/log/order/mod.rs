@@ -75,7 +75,7 @@ pub struct OrderLog {
     missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
     replication: usize,
-    pub(super) clock_readings: Option<watch::Receiver<ClockReadings>>,
+    pub(super) clock_readings: watch::Receiver<ClockReadings>,
 }
 
 struct Lane {
@@ -174,7 +174,7 @@ impl OrderLog {
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
             replication: setup.config.log_replication(),
-            clock_readings: clocks::follow(&client, setup, tasks),
+            clock_readings: clocks::follow(&client, tasks),
             client,
             witnesses,
             lanes,

@@ -55,6 +55,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
+- [one-rule-for-clocks](one-rule-for-clocks.md): a node counts on by its uptime, an operator confirms corrections, and what a reboot hides.
 - [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.

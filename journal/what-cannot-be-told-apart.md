@@ -6,7 +6,8 @@ So no rule is right in both. This entry gives the pair, what was tried or weighe
 ## All clocks are ahead at a start
 
 A ledger that was down for two days, and one whose clocks leapt two days during a reboot, read the same log and the same
-clocks. The first must fire tomorrow's timers, and the second must not. (`fast_clock_at_a_start_fires_timers_early`)
+clocks. The first must fire tomorrow's timers, and the second must not. (`fast_clock_after_a_reboot_fires_timers_early`)
+[One rule for clocks](one-rule-for-clocks.md) has since narrowed this to a reboot, and waits for an operator after 4 days.
 
 | option | why not |
 | --- | --- |

@@ -148,6 +148,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="time_held_back",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="timers_held",subject="a",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="settings_differ",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="schema_awaited",subject="a",job="ledgerline",instance="a"}
@@ -164,6 +166,7 @@ tests:
           - { labels: '{alertname="LedgerlineSplitStore"}', value: 1 }
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
           - { labels: '{alertname="LedgerlineTimeHeldBack"}', value: 1 }
+          - { labels: '{alertname="LedgerlineTimersHeld"}', value: 1 }
           - { labels: '{alertname="LedgerlineSettingsDiffer"}', value: 1 }
           - { labels: '{alertname="LedgerlineSchemaAwaited"}', value: 1 }
           - { labels: '{alertname="LedgerlineSchemaMisfit"}', value: 1 }

@@ -257,8 +257,15 @@ groups:
         expr: max by (job, subject) (ledgerline_alert{kind="time_held_back"}) == 1
         labels: { severity: warning }
         annotations:
-          summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
+          summary: "The ledger's clocks have leapt or drifted, and {{ $labels.subject }} does not follow them."
           runbook: docs/reference/runbooks.md#ledgerlinetimeheldback
+
+      - alert: LedgerlineTimersHeld
+        expr: max by (job, subject) (ledgerline_alert{kind="timers_held"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} holds timers back until an operator confirms a long outage."
+          runbook: docs/reference/runbooks.md#ledgerlinetimersheld
 
       - alert: LedgerlineSettingsDiffer
         expr: max by (job, subject) (ledgerline_alert{kind="settings_differ"}) == 1

@@ -15,6 +15,8 @@ use ledgerline_protocol::{Build, Checkpoint, Digest, Epoch, LaneState, Receipt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::dating::Dating;
+
 const MAGIC: &[u8] = b"LLK\x01";
 const CONTENT_AT: usize = MAGIC.len() + 8;
 /// So the chunk that holds an epoch begins fewer than this many before it.
@@ -29,6 +31,8 @@ pub(crate) struct Cursor {
     pub configuration: u32,
     /// The epoch's calendar time.
     pub time_ms: u64,
+    #[serde(default)]
+    pub dating: Dating,
     /// How many verdicts on poison events its receipts name.
     pub verdicts: u64,
     /// How many losses of the order log operators had accepted when the epoch was copied, if known.
@@ -48,9 +52,15 @@ impl Cursor {
             checkpoint,
             configuration: manifest.configuration,
             time_ms,
+            dating: Dating::default(),
             verdicts: 0,
             losses: None,
         }
+    }
+
+    /// No later epoch was answered before this time.
+    pub fn true_to_ms(&self) -> u64 {
+        self.dating.true_to_ms.unwrap_or(self.time_ms)
     }
 
     pub fn epoch(&self) -> Epoch {

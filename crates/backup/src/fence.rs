@@ -14,6 +14,7 @@ use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
+use crate::dating::TOLERATED_MS;
 use crate::points::PointName;
 use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
@@ -114,7 +115,10 @@ impl Fence {
 
     /// The backup holds all that its ledger had answered by this time.
     pub fn current_to_ms(&self) -> u64 {
-        self.reach.current_to_ms.max(self.after.time_ms)
+        match self.reach.cursor.dating.true_to_ms {
+            Some(_) => self.reach.current_to_ms,
+            None => self.reach.current_to_ms.max(self.after.time_ms),
+        }
     }
 }
 
@@ -199,7 +203,16 @@ impl Backup {
         let (mut points, mut lost_point) = (self.points().await?, None);
         loop {
             let point = points.pop().with_context(|| self.has_no_moment())?;
-            let (mut reach, mut damage) = self.vouched_end_of(point).await?;
+            let (mut reach, mut damage) = self.vouched_end_of(point.stretch).await?;
+            reach.point = Some(point);
+            // The follower and the backup's store may have shared the ledger's fast clock.
+            let latest_ms = now_ms() + TOLERATED_MS;
+            if reach.current_to_ms.max(point.time_ms) > latest_ms {
+                let times_ms =
+                    points.iter().map(|point| point.time_ms).chain([reach.current_to_ms]);
+                reach.current_to_ms = times_ms.filter(|&ms| ms <= latest_ms).max().unwrap_or(0);
+                reach.cursor.dating.true_to_ms = Some(reach.current_to_ms);
+            }
             let at_point = async || {
                 anyhow::Ok(Cursor::at(&self.point(point).await?.contents.manifest, point.time_ms))
             };
@@ -233,15 +246,19 @@ impl Backup {
         }
     }
 
-    /// How far the stretch of this point goes.
-    async fn vouched_end_of(&self, point: PointName) -> Result<(Reach, Option<anyhow::Error>)> {
-        let (mut reach, damage) = self.end_of(point.stretch).await?;
-        reach.point = Some(point);
-        // A time beyond that at which it was stored came from a wrong clock.
-        let (noted, path) = (self.files.list(REACHES).await?, reach_path(point.stretch));
+    /// As [`Self::end_of`], but it distrusts a time that is later than the file that holds it.
+    pub(crate) async fn vouched_end_of(
+        &self,
+        stretch: u32,
+    ) -> Result<(Reach, Option<anyhow::Error>)> {
+        let (mut reach, damage) = self.end_of(stretch).await?;
+        if self.fence().is_some_and(|fence| fence.point.stretch == stretch) {
+            return Ok((reach, damage));
+        }
+        let (noted, path) = (self.files.list(REACHES).await?, reach_path(stretch));
         let noted_ms = noted.iter().find(|file| file.path == path).map(|file| millis(file.written));
         if reach.current_to_ms > noted_ms.unwrap_or(0) + STORE_CLOCK_SLACK_MS {
-            reach.current_to_ms = reach.cursor.time_ms;
+            reach.current_to_ms = reach.cursor.true_to_ms();
         }
         Ok((reach, damage))
     }

@@ -26,6 +26,7 @@ extern crate ledgerline_planted;
 
 pub mod archive;
 mod chunk;
+mod dating;
 mod fence;
 mod follow;
 mod heir;

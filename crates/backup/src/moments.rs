@@ -9,6 +9,7 @@ use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{DataFile, Manifest};
 use ledgerline_protocol::Epoch;
 
+use crate::dating::Dating;
 use crate::points::PointName;
 use crate::{Backup, Damage, LogReader, Point, of_backup, shown};
 
@@ -49,6 +50,7 @@ pub struct Span {
     pub(crate) points: Vec<PointName>,
     /// A damaged chunk after its last epoch.
     pub(crate) damage: Option<anyhow::Error>,
+    dating: Dating,
 }
 
 impl Span {
@@ -118,7 +120,7 @@ impl Backup {
     pub async fn spans(&self) -> Result<Vec<Span>> {
         let mut spans = Vec::new();
         for points in self.points().await?.chunk_by(|a, b| a.stretch == b.stretch) {
-            let (reach, damage) = self.end_of(points[0].stretch).await?;
+            let (reach, damage) = self.vouched_end_of(points[0].stretch).await?;
             let cause = self.stretch(points[0].stretch).await.ok().and_then(|it| it.cause);
             let last = reach.cursor.epoch();
             let (within, beyond) = points.split_at(points.partition_point(|it| it.epoch <= last));
@@ -128,6 +130,7 @@ impl Backup {
                 cause,
                 points: within.to_vec(),
                 damage,
+                dating: reach.cursor.dating,
             }));
             // A follower that catches up copies the newest checkpoint before the log that leads there.
             spans.extend(beyond.iter().map(|&point| Span {
@@ -136,6 +139,7 @@ impl Backup {
                 cause: Some("the order log before that checkpoint has not been copied".into()),
                 points: vec![point],
                 damage: None,
+                dating: Dating::default(),
             }));
         }
         Ok(spans)
@@ -155,7 +159,7 @@ impl Backup {
         let Some(index) = spans.iter().rposition(|span| span.has(moment)) else {
             bail!("the backup {url} lacks {moment}.\n{}", Span::describe(&spans));
         };
-        let Span { epochs, mut points, damage, .. } = spans.swap_remove(index);
+        let Span { epochs, mut points, damage, dating, .. } = spans.swap_remove(index);
         let log = self.log(points[0].stretch);
         let epoch = match (moment, damage) {
             (Moment::Latest, Some(damage)) => {
@@ -167,7 +171,20 @@ impl Backup {
             (Moment::Latest, None) => *epochs.end(),
             (Moment::Epoch(epoch), _) => epoch,
             (Moment::At(time), _) => {
-                last_by(time.unix_millis().cast_unsigned(), (&points, *epochs.end()), &log).await?
+                let time_ms = time.unix_millis().cast_unsigned();
+                let epoch = last_by(time_ms, (&points, *epochs.end()), &log).await?;
+                let next = epoch.next();
+                if epochs.contains(&next)
+                    && dating.has_doubts()
+                    && dating.is_too_late(log.epoch(next, next).await?.time_ms)
+                {
+                    bail!(
+                        "the backup {url} cannot tell which events had been answered by {time}, as \
+                         the ledger's clock was ahead in epoch {next}. Name a moment with --epoch; \
+                         each result has its epoch"
+                    );
+                }
+                epoch
             }
         };
         points.retain(|point| point.epoch <= epoch);

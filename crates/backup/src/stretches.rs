@@ -49,7 +49,7 @@ pub(crate) struct Reach {
 
 impl Reach {
     pub fn at(cursor: Cursor) -> Reach {
-        let current_to_ms = cursor.time_ms;
+        let current_to_ms = cursor.true_to_ms();
         Reach { cursor, current_to_ms, point: None, is_disputed: false, reported: Epoch(0) }
     }
 }
@@ -102,7 +102,7 @@ impl Backup {
                 Err(error) => return Err(error.into()),
             }
         };
-        reach.current_to_ms = reach.current_to_ms.max(reach.cursor.time_ms);
+        reach.current_to_ms = reach.current_to_ms.max(reach.cursor.true_to_ms());
         Ok((reach, damage))
     }
 

@@ -149,12 +149,14 @@ impl Assembler {
         receipts.map(|(it, _)| it.round.verdicts).fold(self.cursor.verdicts, u64::max)
     }
 
-    /// The next epoch, if it is whole.
-    pub fn next_epoch(&mut self) -> Option<LoggedEpoch> {
+    /// The next epoch, if it is whole. `now_ms` gives the time by the ledger's clocks.
+    pub fn next_epoch(&mut self, now_ms: impl FnOnce() -> Option<u64>) -> Option<LoggedEpoch> {
         if self.wanted().next().is_some() {
             return None;
         }
         let (epoch, cursor) = (self.cursor.epoch().next(), &mut self.cursor);
+        let before_ms = cursor.time_ms;
+        let mut cut_ms = Some(0);
         let follows = cursor.checkpoint.lanes[0].digest;
         let (mut batches, mut ends_configuration) = (Vec::new(), false);
         for (lane, state) in self.lanes.iter_mut().zip(&mut cursor.checkpoint.lanes) {
@@ -162,10 +164,12 @@ impl Assembler {
             (state.log_offset, state.digest, state.claim) =
                 (batch.log_offset, batch.digest, batch.claim);
             cursor.time_ms = cursor.time_ms.max(batch.time_ms);
+            cut_ms = cut_ms.filter(|_| batch.time_ms > 0).map(|ms| batch.time_ms.max(ms));
             ends_configuration |= batch.ends_configuration;
             batches
                 .push(LoggedBatch { record: batch.record, receipt: lane.receipts.remove(&epoch) });
         }
+        cursor.dating.note(before_ms, cursor.time_ms, cut_ms, now_ms());
         let verdicts = batches.iter().filter_map(|it| Some(it.receipt?.0.round.verdicts)).max();
         (cursor.checkpoint.epoch, cursor.verdicts) = (epoch, verdicts.unwrap_or(cursor.verdicts));
         let (time_ms, digest) = (cursor.time_ms, cursor.checkpoint.lanes[0].digest);

@@ -182,7 +182,7 @@ impl Copier<'_> {
         }
         let mut verdicts = self.assembler.cursor.verdicts;
         while !self.is_full()
-            && let Some(epoch) = self.assembler.next_epoch()
+            && let Some(epoch) = self.assembler.next_epoch(|| self.session.follower.log.now_ms())
         {
             let (store, ending) =
                 (&self.session.follower.store, self.assembler.cursor.configuration);

@@ -327,13 +327,15 @@ impl Session {
     }
 
     fn advance(&self, cursor: Cursor) {
-        self.reach
-            .send_modify(|reach| (reach.current_to_ms, reach.cursor) = (cursor.time_ms, cursor));
+        self.reach.send_modify(|reach| {
+            (reach.current_to_ms, reach.cursor) = (cursor.true_to_ms(), cursor)
+        });
     }
 
     /// It replaces the earlier time, so that a wrong clock counts only while it is wrong.
     fn note_current(&self, time_ms: u64) {
-        self.reach.send_modify(|reach| reach.current_to_ms = reach.cursor.time_ms.max(time_ms));
+        self.reach
+            .send_modify(|reach| reach.current_to_ms = reach.cursor.true_to_ms().max(time_ms));
     }
 
     async fn watch_checkpoints(&self, newest: watch::Sender<Option<Arc<Manifest>>>) -> Infallible {

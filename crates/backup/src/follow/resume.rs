@@ -78,7 +78,8 @@ impl Follower {
         self.store.check_not_halted().await.map_err(|halt| anyhow!("{halt}"))?;
         let losses = Some(self.store.log_losses().await?.accepted);
         let manifest = self.store.newest_manifest().await?;
-        let start = Cursor { losses, ..Cursor::at(&manifest, self.time_of(&manifest).await?) };
+        let mut start = Cursor { losses, ..Cursor::at(&manifest, self.time_of(&manifest).await?) };
+        start.dating.note(0, start.time_ms, None, Some(self.now_ms()));
         if let Some((cause, end)) = &before {
             let is_elsewhere = |end: &Reach| end.cursor.checkpoint != start.checkpoint;
             ensure!(end.as_ref().is_none_or(is_elsewhere), "{cause}");

@@ -42,7 +42,16 @@ impl Earliest {
     pub fn new(seed: u64, most_bytes: usize) -> Earliest {
         let (in_order, by_key, bytes, horizon, count_when_full) = Default::default();
         let enqueued_from = CalendarTime(u64::MAX);
-        Earliest { in_order, by_key, seed, bytes, most_bytes, horizon, count_when_full, enqueued_from }
+        Earliest {
+            in_order,
+            by_key,
+            seed,
+            bytes,
+            most_bytes,
+            horizon,
+            count_when_full,
+            enqueued_from,
+        }
     }
 
     /// Those of a shard that has yet to look.
@@ -113,7 +122,8 @@ impl Earliest {
             let free = due.len();
             due.extend(later.filter(|timer| is_enqueued(timer)).take(most - free));
             let first = due.iter().find(|timer| is_enqueued(timer));
-            self.enqueued_from = first.map_or(CalendarTime(logged.0.saturating_add(1)), |timer| timer.0);
+            self.enqueued_from =
+                first.map_or(CalendarTime(logged.0.saturating_add(1)), |timer| timer.0);
         }
         (due.into_iter().map(|(_, bytes)| &**bytes).collect(), held.map(|timer| timer.0))
     }

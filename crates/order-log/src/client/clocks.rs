@@ -97,12 +97,18 @@ impl Client {
         }
     }
 
-    async fn read_clock(&self, name: String, uptime: fn() -> Duration) -> (String, Option<ClockReading>) {
+    async fn read_clock(
+        &self,
+        name: String,
+        uptime: fn() -> Duration,
+    ) -> (String, Option<ClockReading>) {
         // No view has this version, so the answer comes at once.
         let request = Request::Watch { version: u64::MAX };
         let asked_at = uptime();
         let reading = match self.shared.peers.call(&name, request, FRESH).await {
-            Ok(Response::View(view)) => Some(ClockReading { shown: view.clock, asked_at, answered_at: uptime() }),
+            Ok(Response::View(view)) => {
+                Some(ClockReading { shown: view.clock, asked_at, answered_at: uptime() })
+            }
             _ => None,
         };
         (name, reading)

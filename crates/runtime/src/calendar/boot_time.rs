@@ -21,24 +21,23 @@ const NOTE_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct BootNote {
-    /// `None` on a system without such ids, where every start counts as a reboot.
-    boot_id: Option<String>,
     uptime: Duration,
     earliest: Duration,
     latest: Duration,
     unconfirmed: Duration,
 }
 
-fn boot_id() -> Option<String> {
-    std::fs::read_to_string(BOOT_ID).ok()
+/// The file's first line. It is empty on a system without such ids, where every start counts as a reboot.
+fn boot_id() -> String {
+    std::fs::read_to_string(BOOT_ID).unwrap_or_default().trim().into()
 }
 
 /// What the node with this folder last knew. A note that is missing or damaged says nothing.
 pub(super) fn read(folder: &Path, store: &CheckpointStore) -> Option<Reckoning> {
-    let bytes = std::fs::read(folder.join(FILE)).ok()?;
-    let note: BootNote = store.files().decode(FILE, &bytes).ok()?;
-    let is_this_boot =
-        note.boot_id.is_some() && note.boot_id == boot_id() && note.uptime <= since_boot();
+    let text = std::fs::read_to_string(folder.join(FILE)).ok()?;
+    let (noted_in, document) = text.split_once('\n')?;
+    let note: BootNote = store.files().decode(FILE, document.as_bytes()).ok()?;
+    let is_this_boot = !noted_in.is_empty() && noted_in == boot_id() && note.uptime <= since_boot();
     let time = TimeBounds { earliest: note.earliest, latest: note.latest };
     let count = Count { time, unconfirmed: note.unconfirmed };
     Some(Reckoning::resuming(count, is_this_boot.then_some(note.uptime)))
@@ -46,14 +45,13 @@ pub(super) fn read(folder: &Path, store: &CheckpointStore) -> Option<Reckoning> 
 
 /// Keeps the note current.
 pub(super) async fn keep(calendar: Arc<Calendar>, folder: PathBuf) {
-    let boot_id = boot_id();
     let mut has_failed = false;
     loop {
         _ = timeout(NOTE_EVERY, calendar.has_changed.notified()).await;
         let uptime = since_boot();
         let Some(Count { time, unconfirmed }) = calendar.count(uptime) else { continue };
         let TimeBounds { earliest, latest } = time;
-        let note = BootNote { boot_id: boot_id.clone(), uptime, earliest, latest, unconfirmed };
+        let note = BootNote { uptime, earliest, latest, unconfirmed };
         let path = folder.join(FILE);
         let Ok(written) = spawn_blocking(move || write(&path, &note)).await else { return };
         if let Err(error) = &written
@@ -69,7 +67,7 @@ pub(super) async fn keep(calendar: Arc<Calendar>, folder: PathBuf) {
 fn write(path: &Path, note: &BootNote) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = std::fs::File::create(&draft)?;
-    file.write_all(&Files::encode(note))?;
+    file.write_all(&[boot_id().as_bytes(), b"\n", &Files::encode(note)].concat())?;
     file.sync_data()?;
     std::fs::rename(draft, path)
 }

@@ -135,16 +135,23 @@ impl Node {
         ));
         let duty = match self.only_replays {
             true => Duty::None,
-            false => Duty::of(identity.layout.lanes_of(node.shard).next(), application.has_timers()),
+            false => {
+                Duty::of(identity.layout.lanes_of(node.shard).next(), application.has_timers())
+            }
         };
         // No node of a new ledger knows the time.
-        let has_witnesses = identity.layout.all_nodes().count() > 1
-            && !checkpoint.calendar().is_unknown();
+        let has_witnesses =
+            identity.layout.all_nodes().count() > 1 && !checkpoint.calendar().is_unknown();
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
             schemas: SchemaFinder::new(registry, check, inputs.clone(), &self.gateway.schemas),
-            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty, (&self.own.dir, checkpoint_store), (bulletins.clone(), has_witnesses)),
+            timekeeper: Timekeeper::new(
+                self.gateway.calendar.clone(),
+                duty,
+                (&self.own.dir, checkpoint_store),
+                (bulletins.clone(), has_witnesses),
+            ),
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),

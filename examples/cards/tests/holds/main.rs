@@ -28,6 +28,9 @@ fn timers_survive_a_crash_and_an_export_and_those_that_fell_due_meanwhile_fire()
     site.set_ahead("clock", DAY);
     for folders in ["--dir old", "--dir new --from export"] {
         let (_running, node) = (serve(folders), site.node(&address));
+        if folders == "--dir old" {
+            site.succeeds("clocks confirm --config old/ledgerline.toml");
+        }
         eventually("the hour's holds have expired", || {
             (!node.holds(0) && !node.holds(2)).then_some(())
         });
@@ -65,6 +68,68 @@ fn an_embedded_ledger_does_not_follow_a_leap_of_its_clock() {
     node.expect_alert("time_held_back", false);
     node.expect_expiry(2, node.authorise(2, 1));
     assert!(node.holds(0));
+}
+
+#[test]
+fn a_clock_that_is_set_back_is_followed_once_an_operator_confirms_it() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    site.set_ahead("clock", DAY);
+    let _running =
+        site.start(&format!("serve --dir ledger --from tables --listen {address}"), "clock");
+    let node = site.node(&address);
+    site.set_ahead("clock", Duration::ZERO);
+    node.expect_alert("time_held_back", true);
+    site.succeeds("clocks confirm --config ledger/ledgerline.toml");
+    node.expect_alert("time_held_back", false);
+    node.expect_expiry(0, node.authorise(0, 1));
+}
+
+#[test]
+fn a_start_with_a_fast_clock_fires_no_timer_early() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let serve =
+        |from: &str| site.start(&format!("serve --dir ledger {from} --listen {address}"), "clock");
+    let first = serve("--from tables");
+    site.node(&address).authorise(0, HOUR_S);
+    eventually("it has noted the time", || site.note_of_time("ledger"));
+    drop(first);
+
+    site.set_ahead("clock", DAY);
+    let _second = serve("");
+    let node = site.node(&address);
+    node.expect_alert("time_held_back", true);
+    node.expect_expiry(1, node.authorise(1, 1));
+    assert!(node.holds(0));
+}
+
+#[test]
+fn after_a_reboot_a_long_gap_holds_only_timers_until_an_operator_confirms_it() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let serve =
+        |from: &str| site.start(&format!("serve --dir ledger {from} --listen {address}"), "clock");
+    let first = serve("--from tables");
+    site.node(&address).authorise(0, HOUR_S);
+    site.node(&address).authorise(1, 100 * 24 * HOUR_S);
+    eventually("it has noted the time", || site.note_of_time("ledger"));
+    drop(first);
+
+    site.reboot("ledger");
+    site.set_ahead("clock", 30 * DAY);
+    let _second = serve("");
+    let node = site.node(&address);
+    node.expect_alert("timers_held", true);
+    // The payout is an enqueued event, which is due after the first hold.
+    assert_eq!(node.send(1, "capture", 0)["status"], "applied");
+    let paid = || node.try_get("/v1/tables/merchants/rows/inn").filter(|(code, _)| *code == 200);
+    eventually("the merchant is paid", paid);
+    assert!(node.holds(0));
+
+    site.succeeds("clocks confirm --config ledger/ledgerline.toml");
+    node.expect_alert("timers_held", false);
+    eventually("the hold has expired", || (!node.holds(0)).then_some(()));
 }
 
 /// The machine has a log server and the only node.

@@ -105,6 +105,20 @@ impl Site {
         fs::File::create(self.path(clock)).unwrap().set_len(lead.as_secs()).unwrap();
     }
 
+    /// The file in which an embedded ledger's node has noted the time, if it has.
+    pub fn note_of_time(&self, ledger: &str) -> Option<PathBuf> {
+        let folders = fs::read_dir(self.path(ledger)).unwrap().map(|entry| entry.unwrap().path());
+        let notes = folders.chain([self.path(ledger)]).map(|folder| folder.join("boot-time"));
+        notes.into_iter().find(|note| note.exists())
+    }
+
+    /// Makes a stopped ledger's note that of another boot.
+    pub fn reboot(&self, ledger: &str) {
+        let path = self.note_of_time(ledger).unwrap();
+        let note = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("another-{note}")).unwrap();
+    }
+
     /// The node that listens here, once it is ready.
     pub fn node(&self, address: &str) -> Node<'_> {
         let node = Node { client: &self.client, url: format!("http://{address}") };
@@ -138,10 +152,10 @@ impl Node<'_> {
     /// Returns when the hold expires, having checked that the ledger's time is the real one.
     #[track_caller]
     pub fn authorise(&self, card: u64, seconds: u64) -> Timestamp {
-        let stale = real_time() - Duration::from_secs(3);
+        let sent = Timestamp::from_unix_millis(real_time().unix_millis());
         let result = self.send(card, "authorise", seconds);
         let at: Timestamp = result["at"].as_str().expect("it is applied").parse().unwrap();
-        assert!((stale..=real_time()).contains(&at), "{result}");
+        assert!((sent..=real_time()).contains(&at), "sent at {sent}: {result}");
         at + Duration::from_secs(seconds)
     }
 

@@ -42,6 +42,9 @@ fn a_ledger_whose_clock_is_ahead_goes_on_archiving() {
     ledger.stop();
     let _ledger = site.start_as(an_hour_ahead(&site), "old", &Site::serve_words("old", ""));
     eventually("it runs", || site.status("old").find("/backup lags"));
+    eventually("it takes that time", || {
+        site.run("clocks confirm --config old/ledgerline.toml").ok()
+    });
     outrun_the_embedded_log(&site, &traffic, "old");
 
     let _follower = site.follow("old", "backup");

@@ -84,6 +84,43 @@ fn a_follower_that_dies_with_a_fast_clock_hides_no_lag() {
     assert!(fence_time(&site) <= died);
 }
 
+/// A node without the note of its count believes its clock, as one does after a reboot.
+#[test]
+fn after_a_start_with_a_fast_clock_no_time_claims_more_than_the_backup_has() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let forget_the_time = || {
+        let notes =
+            files_in(&site.path("old")).into_iter().filter(|file| file.ends_with("boot-time"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
+    };
+    let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    traffic.send(&site.url("old"), 3);
+    ledger.stop();
+    forget_the_time();
+    let ledger = site.start_as(an_hour_ahead(&site), "old", &Site::serve_words("old", ""));
+    eventually("it runs", || site.status("old").find("Results flow"));
+    traffic.send(&site.url("old"), 1);
+    ledger.stop();
+    forget_the_time();
+    let ledger = site.serve("old", "");
+    let epoch = traffic.send(&site.url("old"), 3);
+    let moment = now();
+    site.await_epoch("backup", epoch);
+    eventually("the backup has that time", || (listed_end(&site) > moment).then_some(()));
+    let refusal = site.try_export(&format!("--from-backup backup --at {moment}")).unwrap_err();
+    assert!(refusal.contains("clock was ahead"), "{refusal}");
+    assert_eq!(
+        site.export(&format!("--from-backup backup --epoch {epoch}")),
+        traffic.serial_run(epoch)
+    );
+
+    drop(follower);
+    let died = now();
+    traffic.send(&site.url("old"), 1);
+    drop(ledger);
+    assert!((moment..=died).contains(&fence_time(&site)));
+}
+
 #[test]
 fn a_backup_is_not_current_while_batches_lie_beyond_an_embedded_logs_noted_end() {
     let (site, traffic) = (Site::new(), Traffic::new());

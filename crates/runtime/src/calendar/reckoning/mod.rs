@@ -56,7 +56,10 @@ impl Count {
 
     fn after(self, elapsed: Duration) -> Count {
         let TimeBounds { earliest, latest } = self.time;
-        Count { time: TimeBounds { earliest: earliest + elapsed, latest: latest + elapsed }, ..self }
+        Count {
+            time: TimeBounds { earliest: earliest + elapsed, latest: latest + elapsed },
+            ..self
+        }
     }
 
     /// Timers fire by this time.
@@ -110,7 +113,13 @@ impl Reckoning {
 
     /// Takes in a quorum of `clocks` or none, and the counts of other nodes. If it cannot decide alone,
     /// it waits for those for `patience`.
-    pub fn look(&mut self, now: Duration, clocks: &[TimeBounds], peers: &[Count], patience: Duration) {
+    pub fn look(
+        &mut self,
+        now: Duration,
+        clocks: &[TimeBounds],
+        peers: &[Count],
+        patience: Duration,
+    ) {
         let step = self.looked_at.replace(now).map(|at| now.saturating_sub(at));
         if step.is_none_or(|step| step > LONGEST_STEP) {
             self.unwatched += step.unwrap_or_default();
@@ -126,7 +135,13 @@ impl Reckoning {
         }
     }
 
-    fn judge(&self, now: Duration, shown: TimeBounds, peers: &[Count], may_decide: bool) -> Option<Count> {
+    fn judge(
+        &self,
+        now: Duration,
+        shown: TimeBounds,
+        peers: &[Count],
+        may_decide: bool,
+    ) -> Option<Count> {
         let seconders = peers.iter().filter(|peer| peer.time.confirms(shown));
         let seconded = seconders.map(|peer| peer.unconfirmed).min();
         let is_reachable = |count: Count, at| {
@@ -154,7 +169,10 @@ impl Reckoning {
                     return Some(last);
                 }
                 let outage = Some(shown.distance_to(last.time)).filter(|gap| *gap > LONGEST_OUTAGE);
-                Some(Count { time: shown, unconfirmed: last.unconfirmed + outage.unwrap_or_default() })
+                Some(Count {
+                    time: shown,
+                    unconfirmed: last.unconfirmed + outage.unwrap_or_default(),
+                })
             }
             (Knowledge::Nothing, None) => Some(Count::sure_of(shown)),
         }

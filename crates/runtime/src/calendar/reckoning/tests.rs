@@ -78,7 +78,8 @@ impl Bench {
     fn outcome(&self) -> Outcome {
         let Some(count) = self.reckoning.count(self.uptime) else { return Waits };
         let error = |time: Duration| time.as_secs_f64().round() as i64 - NOON_S - self.true_s;
-        match (error(count.time.latest), error(count.surely_come()), self.reckoning.unfollowed_ms()) {
+        match (error(count.time.latest), error(count.surely_come()), self.reckoning.unfollowed_ms())
+        {
             (0, 0, None) => Right,
             (0, 0, Some(_)) => RightWithAlert,
             (dated, fired, None) if dated != fired => HoldsTimers,
@@ -199,7 +200,8 @@ fn no_clocks_move_a_running_count_faster_than_slow_drift() {
                 let peers = Vec::from_iter(nodes[1 - own].count(uptime));
                 nodes[own].look(uptime, &clocks[..heard], &peers, Duration::ZERO);
                 let count = nodes[own].count(uptime).unwrap();
-                let error = count.time.latest.abs_diff(time).max(count.surely_come().abs_diff(time));
+                let error =
+                    count.time.latest.abs_diff(time).max(count.surely_come().abs_diff(time));
                 assert!(error <= uptime / DRIFT_DIVISOR, "seed {seed}: {error:?} after {uptime:?}");
             }
             let leap_ms = random.random_range(-10..=10) * 10_i64.pow(random.random_range(2..8));

@@ -1,6 +1,6 @@
-"""An embedded ledger starts while its clock is two days ahead, and at once fires a timer that is due tomorrow.
+"""An embedded ledger's machine reboots with its clock two days ahead, and it at once fires a timer that is due tomorrow.
 
-A node believes the calendar at its start. The control's clock is right.
+That cannot be told from an outage of two days. The control's clock is right.
 """
 
 import json
@@ -12,6 +12,8 @@ with Rig() as rig:
     rig.serve()
     fetch_json(PORT, "/v1/streams/charges/events", json.dumps({"account": 1, "next_ms": 86_400_000}))
     rig.kill("serve", how=signal.SIGTERM)
+    [note] = (rig.dir / "e").rglob("boot-time")
+    note.write_text("another-" + note.read_text())  # It begins with the boot's id.
     rig.serve(clock_s=0 if IS_CONTROL else 2 * 86_400)
     is_bug = until(lambda: fetch_json(PORT, "/v1/tables/accounts/rows/1")["charged"] > 10, 20)
     verdict(is_bug, f"tomorrow's timer has {'' if is_bug else 'not '}fired")

@@ -16,7 +16,8 @@ pub type Arguments = [usize; 6];
 pub type Outcome = Result<usize, c_int>;
 
 /// The wall clock's time at the start, in January 2027.
-const START_SINCE_1970: Duration = Duration::from_secs(1_800_000_000);
+/// What a right wall clock shows when a run begins.
+pub const START_SINCE_1970: Duration = Duration::from_secs(1_800_000_000);
 /// The monotonic clock's, which leaves room to subtract from it.
 const START_SINCE_BOOT: Duration = Duration::from_secs(100_000);
 /// What reading a clock takes, so that a loop that waits for a time comes to an end.

@@ -32,6 +32,9 @@ const LATEST: i64 = -1;
 /// What a batch must stay under, with room to spare.
 const LARGE_VALUE_BYTES: usize = 100_000;
 
+/// A node absorbs its clocks' errors of up to 5 s only slowly.
+const MOST_LEAD: Duration = Duration::from_secs(6);
+
 impl World {
     /// Has a new producer send these many events to one partition.
     pub(super) fn produce_to_ledger(&mut self, count: u64) {
@@ -123,12 +126,16 @@ async fn consume(partition: Partition, end: u64) {
         true => 0,
         false => world.history.result_count(partition).min(end - 1),
     });
-    read(&source, partition, (start, end), |world, offset, key, _| {
+    let sent_times = parking_lot::Mutex::new(std::collections::BTreeMap::new());
+    read(&source, partition, (start, end), |world, (offset, _), key, _| {
         let id = key.and_then(|it| it.try_into().ok()).expect("a key is its event's number");
-        world.history.numbered(&[usize::from_le_bytes(id)], offset)
+        let id = usize::from_le_bytes(id);
+        sent_times.lock().insert(offset, world.history.sent_time(id));
+        world.history.numbered(&[id], offset)
     })
     .await;
-    read(&results, partition, (start, end), |world, offset, key, value| {
+    read(&results, partition, (start, end), |world, (offset, dated_ms), key, value| {
+        check_date(world, sent_times.lock()[&offset], dated_ms);
         let result: serde_json::Value = serde_json::from_slice(value).expect("a result is JSON");
         let epoch = Epoch(result["epoch"].as_u64().expect("a result has its epoch"));
         world.history.publishing(&Results::new(partition, epoch, offset, [(key, value)]))
@@ -141,11 +148,22 @@ async fn consume(partition: Partition, end: u64) {
     }
 }
 
+/// Whatever clocks do, a result is dated neither before its event was sent, nor far in the future.
+fn check_date(world: &mut World, sent_time: Duration, dated_ms: i64) {
+    let dated = Duration::from_millis(dated_ms.cast_unsigned());
+    let earliest = os::START_SINCE_1970 + sent_time;
+    let latest = os::START_SINCE_1970 + os::now() + MOST_LEAD;
+    if !(earliest.as_millis()..=latest.as_millis()).contains(&dated.as_millis()) {
+        let evidence = format!("the result of an event of {earliest:?} is dated {dated:?}");
+        world.fail(Promise::RealTime, evidence);
+    }
+}
+
 async fn read(
     topic: &TopicName,
     partition: Partition,
     (mut next, end): (u64, u64),
-    check: impl Fn(&mut World, u64, Option<&[u8]>, &[u8]) -> Result<(), ledgerline_simulator::Failure>,
+    check: impl Fn(&mut World, (u64, i64), Option<&[u8]>, &[u8]) -> Result<(), ledgerline_simulator::Failure>,
 ) {
     use ResponseError::{KafkaStorageError, NotLeaderOrFollower, UnknownTopicOrPartition};
     while next < end {
@@ -166,13 +184,14 @@ async fn read(
         }
         for batch in Batches::new(data.records.as_deref().unwrap_or_default()) {
             let batch = batch.expect("a node serves whole batches");
+            let dated_ms = batch.timestamp_ms();
             let read = batch.read(&mut Scratch::default(), next.cast_signed(), |record| {
                 world(|world| match record.offset.cast_unsigned() {
                     offset if offset != next => world
                         .fail(Promise::ExactlyOnce, format!("{topic:?} skips {next}..{offset}")),
                     offset if offset < end => {
                         let verdict =
-                            check(world, offset, record.key, record.value.unwrap_or_default());
+                            check(world, (offset, dated_ms), record.key, record.value.unwrap_or_default());
                         world.expect(verdict);
                     }
                     _ => {}

@@ -233,6 +233,11 @@ impl History {
         Ok(())
     }
 
+    /// When an event was first sent.
+    pub fn sent_time(&self, id: usize) -> Duration {
+        self.events[id].sent_time
+    }
+
     /// A replica gave this as the result of an event.
     pub fn resulted(&mut self, id: usize, json: &[u8]) -> Verdict {
         let event = &mut self.events[id];

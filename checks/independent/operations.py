@@ -53,7 +53,7 @@ def copy_ledger(cluster, clients):
     words = [cluster.binary, "log-server", "--config", config, "--name", "log"]
     with open(config.with_suffix(".log"), "w") as log, subprocess.Popen(words, stdout=log, stderr=log) as server:
         try:
-            said = cluster.command("init", "--config", config, "--from-store", cluster.config, "--accept-missing-events")
+            said = cluster.command("init", "--config", config, "--from-store", cluster.config, "--tables-only", "--accept-missing-events")
         finally:
             server.kill()
     copy = export(cluster.binary, config, cluster.folder.parent / "copied", "--last-checkpoint")

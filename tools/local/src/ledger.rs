@@ -155,6 +155,17 @@ impl TestLedger {
             .expect("the checkpoint store can be moved");
     }
 
+    /// As [`Self::abandon`], but the store stays where it is, and the file names an empty one.
+    pub fn abandon_keeping_its_store(&self) {
+        self.abandon();
+        let [moved, store, file] =
+            ["old-store", "store", "ledgerline.toml"].map(|name| self.kafka.dir().join(name));
+        fs::rename(moved, store).expect("the checkpoint store can be moved");
+        let text = fs::read_to_string(&file).expect("the configuration file");
+        let url = text.lines().find(|line| line.starts_with("url = ")).expect("the store's URL");
+        fs::write(file, text.replacen(url, "url = 'next-store'", 1)).expect("it can be written");
+    }
+
     /// Exports a CSV snapshot, and returns a function from a table's name to its sorted rows.
     pub fn export(&self) -> impl Fn(&str) -> Vec<String> + use<> {
         let out = tempfile::tempdir_in(self.kafka.dir()).expect("a temporary folder");

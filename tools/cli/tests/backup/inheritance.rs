@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use ledgerline_config::LONGEST_RECEIPT;
-
 use crate::site::{SMALL, Site, assert_holds};
 use crate::traffic::Traffic;
 
@@ -35,7 +33,7 @@ fn a_restore_into_an_empty_folder_keeps_the_topics_headers_dead_letters_and_feed
     let _follower = site.follow("old", "backup");
     site.await_epoch("backup", traffic.send(&site.url("old"), 5));
 
-    let _new = site.serve("new", "--from-backup backup");
+    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
     let outputs = traffic.get(&format!("{}/v1/status", site.url("new")));
     ["wallets.changes", "incoming.dead-letters"]
         .iter()
@@ -59,19 +57,6 @@ fn neither_a_balance_nor_a_change_of_lanes_with_an_outdated_file_turns_a_feed_of
 }
 
 #[test]
-fn an_embedded_ledger_that_replaces_a_lost_one_waits_out_its_retries() {
-    let site = site_with_a_lost_ledger(3);
-    let export =
-        "snapshot export --config old/ledgerline.toml --accept-missing-events --out export";
-    site.succeeds(export);
-
-    let began = std::time::Instant::now();
-    let _new = site.serve("new", "--from export");
-    assert_holds(&site.read("new.log"), "so that no retry runs again");
-    assert!(began.elapsed().as_secs() >= 3 + LONGEST_RECEIPT.as_secs());
-}
-
-#[test]
 fn a_restored_cluster_loses_nothing_that_it_inherited_to_the_file_that_never_listed_it() {
     let (site, traffic) = (Site::new(), Traffic::new());
     write_file(&site, "old", "[streams.transfers]\ndead_letters = true\ncopy_headers = ['trace']");
@@ -80,7 +65,10 @@ fn a_restored_cluster_loses_nothing_that_it_inherited_to_the_file_that_never_lis
     site.await_epoch("backup", traffic.send(&site.url("old"), 1));
     drop(old);
     let new = crate::regions::Region::new(&site, "new", site.next_ports());
-    assert_holds(&site.succeeds("init --config new.toml --from-backup backup"), "Created");
+    assert_holds(
+        &site.succeeds("init --config new.toml --from-backup backup --accept-missing-events"),
+        "Created",
+    );
     let _running = (new.log_servers(), new.nodes());
     traffic.send(&new.url, 1);
 

@@ -126,7 +126,7 @@ fn a_backup_without_a_fence_is_restored_though_its_root_is_damaged_or_lost() {
     let epoch = back_up_a_checkpoint(&site, &traffic);
     drop(running);
     let restore = |ledger| {
-        let _restored = site.serve(ledger, "--from-backup backup");
+        let _restored = site.serve(ledger, "--from-backup backup --accept-missing-events");
         traffic.retry_all(&site.url(ledger), epoch);
     };
     flip_a_bit(&site.path("backup/backup.json"));

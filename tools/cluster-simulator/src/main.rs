@@ -63,6 +63,10 @@ struct Arguments {
     /// After the storm, changes the log servers and moves the store, also beside a dropped voter.
     #[arg(long, conflicts_with_all = ["flawed", "liveness", "zones", "backup"])]
     change_log: bool,
+    /// Sets all wall clocks back in the storm, at once or by fast drift. It needs --without-faults, as
+    /// a ledger whose nodes all lose their disks must believe the clocks.
+    #[arg(long, requires_all = ["native", "without_faults"])]
+    slow_clocks: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

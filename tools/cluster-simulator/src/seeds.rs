@@ -82,6 +82,7 @@ impl Run {
         command.args(arguments.scopes.then_some("--scopes"));
         command.args(arguments.small_limits.then_some("--small-limits"));
         command.args(arguments.change_log.then_some("--change-log"));
+        command.args(arguments.slow_clocks.then_some("--slow-clocks"));
         command.args(arguments.zones.then_some("--zones"));
         command.env(TRACE_VARIABLE, if arguments.trace || first.is_some() { "1" } else { "0" });
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));

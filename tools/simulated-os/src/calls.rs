@@ -16,7 +16,6 @@ pub type Arguments = [usize; 6];
 pub type Outcome = Result<usize, c_int>;
 
 /// The wall clock's time at the start, in January 2027.
-/// What a right wall clock shows when a run begins.
 pub const START_SINCE_1970: Duration = Duration::from_secs(1_800_000_000);
 /// The monotonic clock's, which leaves room to subtract from it.
 const START_SINCE_BOOT: Duration = Duration::from_secs(100_000);
@@ -57,7 +56,9 @@ fn read_clock(clock: c_int) -> Duration {
     kernel().now += CLOCK_READING;
     let (machine, now) = (kernel().own_machine(), kernel().now);
     match clock {
-        CLOCK_REALTIME | CLOCK_REALTIME_COARSE => START_SINCE_1970 + now + machine.wall_clock_lead,
+        CLOCK_REALTIME | CLOCK_REALTIME_COARSE => {
+            START_SINCE_1970 + now + machine.wall_clock_lead - machine.wall_clock_lag
+        }
         _ => START_SINCE_BOOT + now + machine.monotonic_clock_lead,
     }
 }

@@ -32,6 +32,7 @@ mod thread;
 
 use std::time::Duration;
 
+pub use self::calls::START_SINCE_1970;
 pub use self::disk::{TMPFS_MARK, count_as_synced, files_under, lose_unsynced_writes};
 use self::kernel::{Kernel, TERMINATION, kernel};
 pub use self::network::Cut;
@@ -77,6 +78,8 @@ pub struct Machine {
     pub syncs_stalled_until: Duration,
     /// How far its wall clock is ahead.
     pub wall_clock_lead: Duration,
+    /// How far it has been set back from there.
+    pub wall_clock_lag: Duration,
     /// How far its monotonic clock is. This must not fall.
     pub monotonic_clock_lead: Duration,
 }

@@ -139,6 +139,10 @@ impl World {
         for _ in 0..scenario.lifetime.map_or(0, |_| self.dice.pick(&[0, 0, 1, 5])) {
             after(self.dice.up_to(scenario.storm), World::leap);
         }
+        if scenario.has_slow_clocks {
+            let step = self.dice.pick(&[millis(300), millis(3_000), millis(3_600_000)]);
+            after(self.dice.up_to(scenario.storm), move |world| world.set_clocks_back(step, end));
+        }
         if scenario.jams_state_store {
             after(self.dice.up_to(scenario.storm), move |world| world.jam_state_store(end));
         }
@@ -155,6 +159,21 @@ impl World {
         self.want_snapshot();
         let span = self.dice.up_to(end.saturating_sub(os::now()));
         after(span, move |_| os::with_machine(id, |it| it.limited_files = None));
+    }
+
+    /// Takes a `step` from every wall clock twice a second, and sets them right at the `end`.
+    fn set_clocks_back(&mut self, step: Duration, end: Duration) {
+        let is_over = os::now() >= end;
+        for machine in &self.machines {
+            os::with_machine(machine.id, |machine| {
+                machine.wall_clock_lag =
+                    if is_over { Duration::ZERO } else { machine.wall_clock_lag + step };
+            });
+        }
+        if !is_over {
+            self.note("clocks set back");
+            after(millis(500), move |world| world.set_clocks_back(step, end));
+        }
     }
 
     fn leap(&mut self) {

@@ -1,8 +1,10 @@
 //! Kafka clients of the nodes themselves. Each burst is a new idempotent producer, which then
 //! consumes its partition's events and results. Every attempt connects to any node.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow::Continue;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
@@ -17,6 +19,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use ledgerline_api::erased::StreamId;
 use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence, Scratch};
 use ledgerline_protocol::{Epoch, Partition, Results};
+use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{millis, value_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -126,16 +129,16 @@ async fn consume(partition: Partition, end: u64) {
         true => 0,
         false => world.history.result_count(partition).min(end - 1),
     });
-    let sent_times = parking_lot::Mutex::new(std::collections::BTreeMap::new());
+    let mut sent_times = BTreeMap::new();
     read(&source, partition, (start, end), |world, (offset, _), key, _| {
         let id = key.and_then(|it| it.try_into().ok()).expect("a key is its event's number");
         let id = usize::from_le_bytes(id);
-        sent_times.lock().insert(offset, world.history.sent_time(id));
+        sent_times.insert(offset, world.history.sent_time(id));
         world.history.numbered(&[id], offset)
     })
     .await;
     read(&results, partition, (start, end), |world, (offset, dated_ms), key, value| {
-        check_date(world, sent_times.lock()[&offset], dated_ms);
+        check_date(world, sent_times[&offset], dated_ms);
         let result: serde_json::Value = serde_json::from_slice(value).expect("a result is JSON");
         let epoch = Epoch(result["epoch"].as_u64().expect("a result has its epoch"));
         world.history.publishing(&Results::new(partition, epoch, offset, [(key, value)]))
@@ -163,7 +166,12 @@ async fn read(
     topic: &TopicName,
     partition: Partition,
     (mut next, end): (u64, u64),
-    check: impl Fn(&mut World, (u64, i64), Option<&[u8]>, &[u8]) -> Result<(), ledgerline_simulator::Failure>,
+    mut check: impl FnMut(
+        &mut World,
+        (u64, i64),
+        Option<&[u8]>,
+        &[u8],
+    ) -> Result<(), ledgerline_simulator::Failure>,
 ) {
     use ResponseError::{KafkaStorageError, NotLeaderOrFollower, UnknownTopicOrPartition};
     while next < end {
@@ -190,8 +198,12 @@ async fn read(
                     offset if offset != next => world
                         .fail(Promise::ExactlyOnce, format!("{topic:?} skips {next}..{offset}")),
                     offset if offset < end => {
-                        let verdict =
-                            check(world, (offset, dated_ms), record.key, record.value.unwrap_or_default());
+                        let verdict = check(
+                            world,
+                            (offset, dated_ms),
+                            record.key,
+                            record.value.unwrap_or_default(),
+                        );
                         world.expect(verdict);
                     }
                     _ => {}

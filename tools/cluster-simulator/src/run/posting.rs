@@ -44,6 +44,7 @@ impl World {
         let key = (!self.dice.one_in(4)).then(|| self.dice.any());
         // A clock that leaps shortens the window, and then only a client's time protects it.
         let is_timed = key.is_some() && (self.scenario.lifetime.is_some() || self.dice.one_in(2));
+        let is_timed = is_timed && !self.scenario.has_slow_clocks;
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let stream = StreamId(self.dice.index(self.scenario.streams(self.configuration)) as u16);
         let index = self.add_request(stream, key, is_timed.then_some(now.as_millis()), lines);

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub has_backup: bool,
     /// Whether the log servers change and the store moves. See `log_changes.rs`.
     pub changes_log: bool,
+    /// Whether all wall clocks lose time in the storm.
+    pub has_slow_clocks: bool,
     /// With none, all events are posted, unless there are native topics.
     pub brokers: usize,
     /// Whether the nodes take events from Kafka clients themselves.
@@ -182,12 +184,14 @@ impl Scenario {
             has_zones,
             has_backup: arguments.backup,
             changes_log: arguments.change_log,
+            has_slow_clocks: arguments.slow_clocks,
             brokers,
             has_native_topics: arguments.native,
             may_stall: !without_faults
                 || flaw.is_some()
                 || liveness
                 || has_zones
+                || arguments.slow_clocks
                 || arguments.change_log,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),

@@ -19,7 +19,7 @@ Only an operator, or another node whose count agrees with the clocks, replaces i
 | Which time goes into a batch? | The interval's end, read after the inputs. So no result is older than its event, and the format is unchanged. | A second time in each batch, for results alone. |
 | When does a timer fire? | When the order log's time and the start of its owner's interval have both reached it. | By the log alone, where one misdated batch fires everything. |
 | What about a step of under 5 s? | It is absorbed at 1 ms a second. | Following it, which is how steps of 3 s got through. |
-| What if the uptime leaps? | It looks like a pause. After over 2 s unseen, clocks that lie within that span are believed, unless another node contradicts them. | Counting on. The simulator's leaps of a year would enter the log. |
+| What if the uptime leaps? | It looks like a pause. After over 2 s unseen, another node's count is believed if it lies within that span, or else the clocks if they do. | Counting on. The simulator's leaps of a year would enter the log. |
 | What if one node's uptime runs fast? | Another node's count and the clocks outvote it, once it is 5 s off. | Holding timers whenever the clocks are behind, which stalls them for a mere step back. |
 | How does a confirmation reach a node that is down? | From the other nodes' counts. | A document in the store, which would also confirm a leap that came after it. |
 | Are enqueued events held with the timers? | No. They overtake a timer that is held for over a second. | Holding them, for a year if a clock was once a year ahead. |
@@ -44,6 +44,8 @@ A new or restored ledger has no earlier count at all, and an operator has just s
 **Clocks that are set back in a pause from a leap of the uptime,** if the step is shorter than the pause, or than the time for which the node was
 down. The clocks are followed. Their later correction is a leap, which is not, so no timer fires early unless an operator confirms it.
 
+**A lone node's leap of the uptime from a pause, while its clocks are far behind.** Neither source is left to check the other, and it counts on.
+
 ## Backups
 
 The calendar never goes back, so epochs after a fast start keep a date in the future. The follower notes each range of dates that it finds
@@ -57,3 +59,6 @@ as the clock was ahead. Errors of under 5 s are not noted, as right clocks may d
 `each_fault_has_its_outcome` is the rule as a table. Two seeded tests check that right clocks keep the true time in the interval, and that no
 clocks move a running count faster than slow drift. `examples/cards/tests/holds` and
 `after_a_start_with_a_fast_clock_no_time_claims_more_than_the_backup_has` run real processes.
+
+The cluster simulator checks each native result's date, and `--slow-clocks` sets all clocks back. Its seed 7 broke the first form of the rule: an
+uptime leapt a year while the clocks were behind, and the node asked only the clocks whether it had. It now asks the other nodes first.

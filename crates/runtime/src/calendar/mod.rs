@@ -171,8 +171,10 @@ impl Timekeeper {
         if after.is_some() && !is_as_before {
             self.calendar.has_changed.notify_one();
         }
-        let counted =
-            |count: Count| CountedTime { time: count.time.latest, unconfirmed: count.unconfirmed };
+        let counted = |count: Count| CountedTime {
+            time: count.time.earliest,
+            unconfirmed: count.unconfirmed,
+        };
         self.bulletins.amend(|notice| notice.counted = after.map(counted));
     }
 
@@ -180,7 +182,8 @@ impl Timekeeper {
         let counts = self.bulletins.notices().into_values().filter_map(|(heard_at, notice)| {
             let age = Some(heard_at.elapsed()).filter(|age| *age < PEER_PATIENCE)?;
             let CountedTime { time, unconfirmed } = notice.counted?;
-            Some(Count { time: TimeBounds::exactly(time + age), unconfirmed })
+            let earliest = time + age;
+            Some(Count { time: TimeBounds { earliest, latest: earliest + IDLE_POLL }, unconfirmed })
         });
         counts.collect()
     }

@@ -23,10 +23,6 @@ pub(super) struct TimeBounds {
 }
 
 impl TimeBounds {
-    pub fn exactly(time: Duration) -> TimeBounds {
-        TimeBounds { earliest: time, latest: time }
-    }
-
     fn distance_to(self, other: TimeBounds) -> Duration {
         self.earliest.saturating_sub(other.latest).max(other.earliest.saturating_sub(self.latest))
     }
@@ -159,9 +155,15 @@ impl Reckoning {
             (Knowledge::Counting(..), None) => {
                 let count = self.counted(now)?;
                 let earliest = count.time.earliest.saturating_sub(self.unwatched);
-                let has_uptime_leapt = TimeBounds { earliest, ..count.time }.is_near(shown)
-                    && !peers.iter().any(|peer| peer.time.confirms(count.time));
-                Some(if has_uptime_leapt { Count { time: shown, ..count } } else { count })
+                if peers.iter().any(|peer| peer.time.confirms(count.time)) {
+                    return Some(count);
+                }
+                // If the uptime has leapt, another node's count or else the clocks lie in the unseen span.
+                let unseen = TimeBounds { earliest, ..count.time };
+                let mut witnesses = peers.iter().map(|peer| peer.time).chain([shown]);
+                let time =
+                    witnesses.find(|&time| !self.unwatched.is_zero() && unseen.is_near(time));
+                Some(Count { time: time.unwrap_or(count.time), ..count })
             }
             _ if !peers.is_empty() => earliest_of(peers),
             (Knowledge::BeforeBoot(last), None) => {

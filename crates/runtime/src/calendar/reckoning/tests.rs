@@ -37,6 +37,12 @@ enum Step {
 
 use Step::*;
 
+impl TimeBounds {
+    fn exactly(time: Duration) -> TimeBounds {
+        TimeBounds { earliest: time, latest: time }
+    }
+}
+
 impl Bench {
     fn off_by(&self, error_s: i64) -> TimeBounds {
         TimeBounds::exactly(Duration::from_secs((NOON_S + self.true_s + error_s) as u64))
@@ -128,6 +134,7 @@ const TABLE: &[(&str, &[Step], Outcome)] = &[
     ("a month without a reboot", &[RIGHT, Restart(30 * DAY), RIGHT], Right),
     ("... in which the uptime drifted", &[Clocks(&[-200]), Restart(30 * DAY), RIGHT], Right),
     ("the uptime leaps", &[RIGHT, UptimeLeap(DAY), RIGHT], Right),
+    ("... while the clocks are behind", &[RIGHT, UptimeLeap(DAY), Peer(&[-HOUR], 0)], RightWithAlert),
     ("it has not, says a node", &[RIGHT, Pause(DAY), Peer(&[-HOUR], 0)], RightWithAlert),
     ("the clock was wrong from the first", &[BEHIND, RIGHT], Off(-HOUR, true)),
     ("... and an operator confirms", &[BEHIND, RIGHT, Confirm], Right),

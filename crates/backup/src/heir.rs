@@ -70,7 +70,7 @@ impl Heir {
              make a copy, name a backup's moment with --epoch or --at, or load an export or a store \
              with --tables-only. If that ledger has answered nobody and never will, delete {}, and repeat this command",
             self.store,
-            files.locate(IN_BACKUP)
+            files.locate_both(IN_BACKUP)
         );
         Ok(())
     }

@@ -62,3 +62,4 @@ clocks move a running count faster than slow drift. `examples/cards/tests/holds`
 
 The cluster simulator checks each native result's date, and `--slow-clocks` sets all clocks back. Its seed 7 broke the first form of the rule: an
 uptime leapt a year while the clocks were behind, and the node asked only the clocks whether it had. It now asks the other nodes first.
+That check first demanded the true time even under slow clocks, which seeds 2 and 7 missed by 5 and 138 ms. The rule lets such clocks steer, so there it allows 6 s.

@@ -120,7 +120,7 @@ impl Backup {
     pub async fn spans(&self) -> Result<Vec<Span>> {
         let mut spans = Vec::new();
         for points in self.points().await?.chunk_by(|a, b| a.stretch == b.stretch) {
-            let (reach, damage) = self.vouched_end_of(points[0].stretch).await?;
+            let (reach, damage) = self.end_of(points[0].stretch).await?;
             let cause = self.stretch(points[0].stretch).await.ok().and_then(|it| it.cause);
             let last = reach.cursor.epoch();
             let (within, beyond) = points.split_at(points.partition_point(|it| it.epoch <= last));
@@ -174,6 +174,14 @@ impl Backup {
                 let time_ms = time.unix_millis().cast_unsigned();
                 let epoch = last_by(time_ms, (&points, *epochs.end()), &log).await?;
                 let next = epoch.next();
+                if !epochs.contains(&next) && time_ms > points[points.len() - 1].time_ms {
+                    let (reach, _) = self.vouched_end_of(points[0].stretch).await?;
+                    ensure!(
+                        time_ms <= reach.current_to_ms,
+                        "the backup {url} may lack events up to {time}, as its follower's clock was \
+                         ahead of its store's. For all that it has, pass --epoch {epoch}"
+                    );
+                }
                 if epochs.contains(&next)
                     && dating.has_doubts()
                     && dating.is_too_late(log.epoch(next, next).await?.time_ms)

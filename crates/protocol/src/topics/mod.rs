@@ -2,6 +2,7 @@
 //! numbered, and which batches of a producer count.
 
 mod fingerprint;
+mod group_calls;
 mod groups;
 mod histories;
 mod pages;
@@ -13,11 +14,14 @@ use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
 pub use self::fingerprint::{Sample, Sampler};
-pub use self::groups::{
-    Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
-    GroupVerdict, GroupWrite, MemberRecord, Membership,
+pub use self::group_calls::{
+    EarlyGroupWrite, GroupAnswer, GroupCall, GroupEpochs, GroupRequest, GroupVerdict, GroupWrite,
+    Removal,
 };
-pub use self::histories::Histories;
+pub use self::groups::{
+    Committed, ConsumerGroups, GroupRecord, GroupSummary, MemberRecord, Membership,
+};
+pub use self::histories::{Histories, LEAST_LEAP, Rerun, may_follow};
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
 pub use self::producer::{EarlierProducers, Moment, ProducerId, Stamp, Verdict};
 pub use self::sequences::{ProducerRoom, SequenceLimits, Sequences};
@@ -94,12 +98,12 @@ impl TopicBatch {
     }
 }
 
-/// Which of a partition's offsets one node can serve.
+/// Which of a partition's offsets one node can serve. Those in the gap before a history have no record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
     /// The oldest that is kept.
     pub start: u64,
-    /// The oldest that is in memory.
+    /// Every record from this one on is in memory.
     pub recent: u64,
     /// The offset after the newest.
     pub end: u64,

@@ -111,6 +111,12 @@ fn undisturbed_real_nodes_never_ask_a_producer_to_send_a_batch_again() {
 }
 
 #[test]
+fn results_keep_their_true_dates_while_all_clocks_are_set_back() {
+    let text = simulate(&["0..20", "--native", "--without-faults", "--slow-clocks"]);
+    expect_paths(&text, &["clocks set back"], 10);
+}
+
+#[test]
 fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
     let text = simulate(&["0..24", "--pages", "--small-limits"]);
     expect_paths(&text, &["full pages", "last pages"], 50);

@@ -164,6 +164,7 @@ impl World {
     /// Takes a `step` from every wall clock twice a second, and sets them right at the `end`.
     fn set_clocks_back(&mut self, step: Duration, end: Duration) {
         let is_over = os::now() >= end;
+        self.clocks_set_back_at.get_or_insert(os::now());
         for machine in &self.machines {
             os::with_machine(machine.id, |machine| {
                 machine.wall_clock_lag =

@@ -62,6 +62,8 @@ pub struct World {
     configuration: usize,
     /// Until when a switch of configurations, or a clock's leap, excuses a stall.
     stall_excused_until: Duration,
+    /// When the wall clocks were first set back.
+    clocks_set_back_at: Option<Duration>,
 }
 
 thread_local!(static WORLD: RefCell<Option<World>> = const { RefCell::new(None) });
@@ -101,6 +103,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             history,
             configuration: 0,
             stall_excused_until: Duration::ZERO,
+            clocks_set_back_at: None,
         }));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("the world's runtime starts").block_on(story::tell());

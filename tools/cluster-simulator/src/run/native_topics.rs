@@ -191,8 +191,13 @@ async fn consume(partition: Partition, end: u64) {
 /// A result is dated neither before its event was sent, nor far in the future.
 fn check_date(world: &mut World, sent_time: Duration, dated_ms: i64) {
     let dated = Duration::from_millis(dated_ms.cast_unsigned());
-    // Clocks that are a little behind may steer a node's count.
-    let lag = if world.scenario.has_slow_clocks { MOST_ERROR } else { Duration::ZERO };
+    let lag = match world.clocks_set_back_at {
+        None => Duration::ZERO,
+        // After a leap of its uptime, a node takes the time from clocks that are near its count.
+        Some(_) if world.history.times.leaps > 0 => MOST_ERROR,
+        // Otherwise they steer it by 1 ms a second.
+        Some(since) => (os::now() - since) / 1000,
+    };
     let earliest = os::START_SINCE_1970 + sent_time - lag;
     let latest = os::START_SINCE_1970 + os::now() + MOST_ERROR;
     if !(earliest.as_millis()..=latest.as_millis()).contains(&dated.as_millis()) {

@@ -58,6 +58,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
 - [reused-ids](reused-ids.md): an id that came again with other values answered `applied`; comparing values so that no honest retry fails.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
+- [one-rule-for-clocks](one-rule-for-clocks.md): a node counts on by its uptime, an operator confirms corrections, and what a reboot hides.
 - [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.

@@ -3,8 +3,10 @@
 //!
 //! Some producers then use a sequence again: for a part of their events, packed anew, or for others.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow::Continue;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
@@ -19,6 +21,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use ledgerline_api::erased::StreamId;
 use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence, Scratch};
 use ledgerline_protocol::{Epoch, Partition, Results};
+use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{millis, value_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -33,6 +36,9 @@ const IN_FLIGHT: u64 = 5;
 const LATEST: i64 = -1;
 /// What a batch must stay under, with room to spare.
 const LARGE_VALUE_BYTES: usize = 100_000;
+
+/// A node absorbs its clocks' errors of up to 5 s only slowly.
+const MOST_ERROR: Duration = Duration::from_secs(6);
 
 impl World {
     /// Has a new producer send these many events to one partition.
@@ -160,12 +166,16 @@ async fn consume(partition: Partition, end: u64) {
         true => 0,
         false => world.history.result_count(partition).min(end - 1),
     });
-    read(&source, partition, (start, end), |world, offset, key, _| {
+    let mut sent_times = BTreeMap::new();
+    read(&source, partition, (start, end), |world, (offset, _), key, _| {
         let id = key.and_then(|it| it.try_into().ok()).expect("a key is its event's number");
-        world.history.numbered(&[usize::from_le_bytes(id)], offset)
+        let id = usize::from_le_bytes(id);
+        sent_times.insert(offset, world.history.sent_time(id));
+        world.history.numbered(&[id], offset)
     })
     .await;
-    read(&results, partition, (start, end), |world, offset, key, value| {
+    read(&results, partition, (start, end), |world, (offset, dated_ms), key, value| {
+        check_date(world, sent_times[&offset], dated_ms);
         let result: serde_json::Value = serde_json::from_slice(value).expect("a result is JSON");
         let epoch = Epoch(result["epoch"].as_u64().expect("a result has its epoch"));
         world.history.publishing(&Results::new(partition, epoch, offset, [(key, value)]))
@@ -178,11 +188,34 @@ async fn consume(partition: Partition, end: u64) {
     }
 }
 
+/// A result is dated neither before its event was sent, nor far in the future.
+fn check_date(world: &mut World, sent_time: Duration, dated_ms: i64) {
+    let dated = Duration::from_millis(dated_ms.cast_unsigned());
+    let lag = match world.clocks_set_back_at {
+        None => Duration::ZERO,
+        // After a leap of its uptime, a node takes the time from clocks that are near its count.
+        Some(_) if world.history.times.leaps > 0 => MOST_ERROR,
+        // Otherwise they steer it by 1 ms a second.
+        Some(since) => (os::now() - since) / 1000,
+    };
+    let earliest = os::START_SINCE_1970 + sent_time - lag;
+    let latest = os::START_SINCE_1970 + os::now() + MOST_ERROR;
+    if !(earliest.as_millis()..=latest.as_millis()).contains(&dated.as_millis()) {
+        let evidence = format!("the result of an event of {earliest:?} is dated {dated:?}");
+        world.fail(Promise::RealTime, evidence);
+    }
+}
+
 async fn read(
     topic: &TopicName,
     partition: Partition,
     (mut next, end): (u64, u64),
-    check: impl Fn(&mut World, u64, Option<&[u8]>, &[u8]) -> Result<(), ledgerline_simulator::Failure>,
+    mut check: impl FnMut(
+        &mut World,
+        (u64, i64),
+        Option<&[u8]>,
+        &[u8],
+    ) -> Result<(), ledgerline_simulator::Failure>,
 ) {
     use ResponseError::{KafkaStorageError, NotLeaderOrFollower, UnknownTopicOrPartition};
     while next < end {
@@ -203,13 +236,18 @@ async fn read(
         }
         for batch in Batches::new(data.records.as_deref().unwrap_or_default()) {
             let batch = batch.expect("a node serves whole batches");
+            let dated_ms = batch.timestamp_ms();
             let read = batch.read(&mut Scratch::default(), next.cast_signed(), |record| {
                 world(|world| match record.offset.cast_unsigned() {
                     offset if offset != next => world
                         .fail(Promise::ExactlyOnce, format!("{topic:?} skips {next}..{offset}")),
                     offset if offset < end => {
-                        let verdict =
-                            check(world, offset, record.key, record.value.unwrap_or_default());
+                        let verdict = check(
+                            world,
+                            (offset, dated_ms),
+                            record.key,
+                            record.value.unwrap_or_default(),
+                        );
                         world.expect(verdict);
                     }
                     _ => {}

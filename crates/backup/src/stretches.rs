@@ -52,7 +52,7 @@ pub(crate) struct Reach {
 
 impl Reach {
     pub fn at(cursor: Cursor) -> Reach {
-        let current_to_ms = cursor.time_ms;
+        let current_to_ms = cursor.true_to_ms();
         let (point, is_disputed, reported, settings) = Default::default();
         Reach { cursor, current_to_ms, point, is_disputed, reported, settings }
     }
@@ -106,7 +106,7 @@ impl Backup {
                 Err(error) => return Err(error.into()),
             }
         };
-        reach.current_to_ms = reach.current_to_ms.max(reach.cursor.time_ms);
+        reach.current_to_ms = reach.current_to_ms.max(reach.cursor.true_to_ms());
         Ok((reach, damage))
     }
 

@@ -185,7 +185,7 @@ impl Copier<'_> {
         }
         let mut verdicts = self.assembler.cursor.verdicts;
         while !self.is_full()
-            && let Some(epoch) = self.assembler.next_epoch()
+            && let Some(epoch) = self.assembler.next_epoch(|| self.session.follower.log.now_ms())
         {
             let before = std::mem::replace(&mut verdicts, self.assembler.cursor.verdicts);
             let waivers = epoch.batches.iter().filter_map(|it| Some(it.receipt?.0.round.waivers));

@@ -14,9 +14,9 @@ use super::copies::{COPIES, copy_of, folder_of, original_of, stands_in};
 use super::objects::{Objects, REQUESTS_AT_ONCE};
 use super::{CheckpointStore, CheckpointStoreError, DATA, Files, Result, TOPICS, document};
 
-/// Where ledgers and backups up to format 7 have decisions that may have no copy. Later formats
-/// write the copy with the decision, so nothing is ever added here.
-const EARLIER_FOLDERS: [&str; 22] = [
+/// The folders of decisions that are searched though no copy points to them. Ledgers and backups up
+/// to format 7 have few copies, and later ones write each with its decision.
+const EARLIER_FOLDERS: [&str; 24] = [
     "answers",
     "backups",
     "builds",
@@ -35,9 +35,11 @@ const EARLIER_FOLDERS: [&str; 22] = [
     "moves",
     "old-gaps",
     "parts",
+    "pins",
     "points",
     "poison",
     "reach",
+    "renewals",
     "stretches",
 ];
 /// A patrol reads so many pairs beside those that a listing shows to differ.
@@ -56,6 +58,11 @@ enum Flaw {
     },
     /// Both are whole. A writer is between the two, or has died there.
     Unequal,
+}
+
+/// Whether an object says all by its name.
+fn is_empty_mark(path: &str) -> bool {
+    !path.contains('.') || path.ends_with(".handover")
 }
 
 impl Objects {
@@ -78,7 +85,7 @@ impl Objects {
         }
         for original in originals {
             let is_earlier = others.contains(&folder_of(&original.path));
-            let is_mark = is_earlier && !original.path.contains('.');
+            let is_mark = is_earlier && is_empty_mark(&original.path);
             if is_mark || original.path.ends_with(".json") || pairs.contains_key(&original.path) {
                 pairs.entry(original.path).or_default()[0] = Some(original.bytes);
             }
@@ -96,7 +103,7 @@ impl Objects {
             (original, Some(copy)) if stands_in(&copy, original.as_ref()) => {
                 Some(Flaw::Original { is_lost: original.is_none() })
             }
-            (Some(original), None) if is_whole(&original) || !path.contains('.') => {
+            (Some(original), None) if is_whole(&original) || is_empty_mark(path) => {
                 Some(Flaw::Copy { is_lost: true })
             }
             (Some(original), Some(copy)) if is_whole(&original) => {

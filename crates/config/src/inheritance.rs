@@ -48,8 +48,8 @@ impl StreamConfig {
         if *posted != usual.posted.filter(|_| results.is_some()) {
             self.posted.get_or_insert_with(|| choice(posted));
         }
-        if self.copied_headers().is_empty() && !copy_headers.is_empty() {
-            self.copy_headers = Some(copy_headers.clone());
+        if !copy_headers.is_empty() {
+            self.copy_headers.get_or_insert_with(|| copy_headers.clone());
         }
         if *uses_registry {
             self.registry = Some(true);

@@ -30,12 +30,24 @@ impl Predecessor {
         self.store().check_forms(&old, version).await?;
         let derivation = Derivation::Restore(&old.layout);
         let layout = derive_layout(config, (self.application(), version), derivation).await?;
+        let registry = self.inherited_settings(config).await?.schema_registry;
         ensure!(
-            self.inherited_settings(config).await?.schema_registry.is_some()
-                || layout.routes.iter().all(|route| !route.uses_registry),
+            registry.is_some() || layout.routes.iter().all(|route| !route.uses_registry),
             "the ledger decodes events by a schema registry, whose address it has not recorded. \
              Add [schema_registry] to the new ledger's configuration file"
         );
+        let old_registry = self.settings().await?.and_then(|old| old.schema_registry);
+        // A failover names its region's mirror of the registry, which has the same ids.
+        let is_failover = matches!(self, Predecessor::Backup(_));
+        if !is_failover && old_registry.is_some() && old_registry != registry {
+            for name in schema_sections(&layout, version).keys() {
+                ensure!(
+                    config.schemas.contains_key(name),
+                    "the old ledger writes `{name}` in a schema of another registry than the new file \
+                     names, where its id may mean another schema. Add [schemas.\"{name}\"] to that file"
+                );
+            }
+        }
         Ok(layout)
     }
 

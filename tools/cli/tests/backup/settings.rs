@@ -118,21 +118,60 @@ fn a_store_that_loses_the_newest_settings_does_not_go_back_to_shorter_ones() {
     assert_holds(&show(), "retention_seconds: 31536000\n");
 }
 
-#[test]
-fn a_file_that_names_another_registry_gives_no_topic_a_schema() {
-    let (site, other) = (Site::new(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let url = format!("http://{}", other.local_addr().unwrap());
+/// The address of a registry that has a schema for every id, under every path.
+fn start_registry() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
-        for mut socket in other.incoming().flatten() {
+        for mut socket in listener.incoming().flatten() {
             BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
             let schema = r#"{"schemaType":"JSON","schema":"{}"}"#;
             _ = write!(socket, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{schema}");
         }
     });
+    url
+}
+
+#[test]
+fn a_file_that_names_another_registry_gives_no_topic_a_schema() {
+    let (site, url) = (Site::new(), start_registry());
     write_file(&site, "ledger", &format!("[schema_registry]\nurl = '{url}/current'"));
     let _running = site.serve("ledger", "--from tables");
     let outdated = site.read("ledger/ledgerline.toml").replace("/current", "/former");
     let text = format!("{outdated}\n[schemas.'transfers.results']\nid = 1\n");
     std::fs::write(site.path("ledger/old.toml"), text).unwrap();
     site.refuses("layout apply --config ledger/old.toml", "the ledger's [schema_registry] is");
+}
+
+/// A file's sections for the registry at `url`, in which the results' schema has this `id`.
+fn with_schema(url: &str, id: u32) -> String {
+    format!("[schema_registry]\nurl = '{url}'\n[schemas.'transfers.results']\nid = {id}")
+}
+
+#[test]
+fn a_successor_takes_no_schemas_id_to_another_registry() {
+    let (site, url) = (Site::new(), start_registry());
+    write_file(&site, "old", &with_schema(&format!("{url}/old"), 7));
+    site.serve("old", "--from tables").stop();
+    site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
+    write_file(&site, "new", &format!("[schema_registry]\nurl = '{url}/new'"));
+    site.refuses_to_serve("new", "--from export", r#"Add [schemas."transfers.results"]"#);
+
+    write_file(&site, "new", &with_schema(&format!("{url}/new"), 9));
+    let _new = site.serve("new", "--from export");
+    assert_eq!(site.config("new").schemas["transfers.results"].id, Some(9));
+    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
+    assert_holds(&applied, "has this layout already");
+}
+
+#[test]
+fn a_failover_takes_the_schemas_ids_to_a_mirror_of_the_registry() {
+    let (site, url) = (Site::new(), start_registry());
+    write_file(&site, "old", &with_schema(&format!("{url}/old"), 7));
+    let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    site.await_epoch("backup", Traffic::new().send(&site.url("old"), 1));
+    drop(old);
+    write_file(&site, "new", &format!("[schema_registry]\nurl = '{url}/mirror'"));
+    let _new = site.serve("new", "--from-backup backup --accept-missing-events");
+    assert_eq!(site.config("new").schemas["transfers.results"].id, Some(7));
 }

@@ -228,6 +228,16 @@ fn starting_over_in_an_empty_folder_keeps_the_streams_and_the_change_feeds() {
 }
 
 #[test]
+fn starting_over_copies_no_header_that_the_new_file_turns_off() {
+    let site = site_with_an_ended_ledger();
+    write_file(&site, "new", "[streams.transfers]\ncopy_headers = []");
+    let _new = site.serve("new", "--from export");
+    assert_eq!(site.config("new").streams["transfers"].copy_headers, Some(Vec::new()));
+    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
+    assert_holds(&applied, "has this layout already");
+}
+
+#[test]
 fn a_cluster_that_starts_over_keeps_the_streams_and_the_change_feeds_that_its_file_lacks() {
     let site = site_with_an_ended_ledger();
     let new = Region::new(&site, "new", site.next_ports());

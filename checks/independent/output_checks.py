@@ -156,10 +156,12 @@ class Judge:
         yield from (f"two results are at {point}" for point, count in Counter(it.point for it in self.transactions).items() if count > 1)
 
     def outcomes(self) -> Faults:
+        """A look-up gives all of its id's first result. The model knows only some of a result's members."""
+        firsts = {earlier.result.get("id"): earlier.result for earlier in reversed(self.transactions) if earlier.stream == "card_events"}
         for answer, outcome in self.record.outcomes:
             self.counts["outcomes"] += 1
-            first = self.model.outcomes[answer["id"]][1] if answer.get("reason") == "id_reused" else with_millis(answer)
-            if with_millis(outcome) != {name: value for name, value in first.items() if name not in ("epoch", "position", "repeat", "body_differs")}:
+            first = firsts.get(answer["id"], {}) if answer.get("reason") == "id_reused" else with_millis(answer)
+            if with_millis(outcome) != {name: value for name, value in first.items() if name not in ("epoch", "position", "partition", "offset", "repeat", "body_differs")}:
                 yield f"the look-up of {answer} gave {outcome}"
 
     def own_topics(self) -> Faults:
@@ -224,6 +226,18 @@ class Judge:
             if not final or (final.key or b"", final.value) != (message.key or b"", message.value):
                 yield f"a consumer saw {message}, where there is now {final}"
 
+    def never_skipped(self) -> Faults:
+        """A reader's offsets leap at most once for each restore, by 2^32 or more, and over no record."""
+        leaps = sorted(set(self.record.leaps))
+        for topic, number, due, got in leaps:
+            self.counts["leaps"] += 1
+            skipped = [message.offset for message in self.topics[topic] if message.partition == number and due <= message.offset < got]
+            if skipped or got - due < 2**32:
+                yield f"a reader of {topic}-{number} went from {due} to {got}, past the records at {skipped[:5]}"
+        for (topic, number), count in Counter(leap[:2] for leap in leaps).items():
+            if count > len(self.record.restored_after):
+                yield f"{topic}-{number} leapt {count} times in {len(self.record.restored_after)} restores"
+
     def calendar(self) -> Faults:
         """An epoch has one time, which never runs backwards, is not ahead of the real one, and is not stale."""
         rising, times = sorted(self.times), dict(self.times)
@@ -238,7 +252,7 @@ class Judge:
                 yield f"{answer} ran at a time that was {lag_ms:.0f} ms before it was sent"
 
     def verdict(self) -> dict[str, list[str]]:
-        judges = (self.serial, self.inputs, self.outcomes, self.own_topics, self.emits, self.feed, self.markers, self.never_taken_back, self.calendar)
+        judges = (self.serial, self.inputs, self.outcomes, self.own_topics, self.emits, self.feed, self.markers, self.never_taken_back, self.never_skipped, self.calendar)
         faults = {judge.__name__: list(judge()) for judge in judges} | {"progress": self.record.incidents}
         return {name: found for name, found in faults.items() if found}
 
@@ -258,6 +272,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
         yield judge, forge(topic, word, lambda it: [it, it._replace(offset=10**9)])
     yield "emits", forge("notices", b"", lambda it: [it._replace(offset=10**9)])
     yield "never_taken_back", edit("notices", b'"state":', b'"state": ')
+    yield "never_skipped", replace(record, restored_after=(0,), leaps=[("notices", number, 0, 2**32) for number in {message.partition for message in record.topics}])
     yield "feed", edit("cards.changes", b'"held":"', b'"held":"1')
     yield "calendar", edit("cards.changes", b'"ts_ms":1', b'"ts_ms":2')
     yield "inputs", forge("card_events.results", b"", lambda _: [])

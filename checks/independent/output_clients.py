@@ -51,6 +51,7 @@ class Record:
     acknowledged: list[Message] = field(default_factory=list)  # Each has the time of its sending.
     posts: list[tuple[float, str, bytes, dict | None]] = field(default_factory=list)  # The time, stream, event and any answer.
     seen: list[Message] = field(default_factory=list)  # What consumers got meanwhile, by Kafka's protocol or HTTP.
+    leaps: list[tuple[str, int, int, int]] = field(default_factory=list)  # A topic, a partition, the offset that a reader was due, and the other one that it got.
     topics: list[Message] = field(default_factory=list)  # All topics as they are in the end.
     states: list[State] = field(default_factory=list)
     pages: list[tuple[int, bool, int, dict]] = field(default_factory=list)  # The card, whether it descends, the limit and the answer.
@@ -188,9 +189,9 @@ class Users:
                 answer = self.ask("GET", f"/v1/outputs/{topic}/partitions/{number}/records?offset={offset}&format=base64")
                 records = answer["records"] if answer else []
                 ends = [offset] + [record["offset"] + 1 for record in records]
-                gaps = [record["offset"] - end for record, end in zip(records, ends, strict=False) if record["offset"] != end]
-                is_leap = len(gaps) <= len(self.record.restored_after) and all(gap >= 2**32 for gap in gaps)
-                if answer and (not is_leap or answer["next_offset"] != ends[-1]):
+                leaps = [(topic, number, due, record["offset"]) for record, due in zip(records, ends, strict=False) if record["offset"] != due]
+                self.record.leaps += leaps
+                if answer and (len(leaps) > len(self.record.restored_after) or answer["next_offset"] != ends[-1]):
                     raise RuntimeError(f"{topic}-{number} does not go on from {offset}: {answer}")
                 offsets[topic, number] = ends[-1]
                 self.record.seen += [Message(now(), topic, number, it["offset"], base64.b64decode(it["key"] or ""), base64.b64decode(it["value"]), None) for it in records]

@@ -136,6 +136,8 @@ def up_to(record: Record, positions: dict) -> tuple[Record, Counter]:
         acknowledged=list(filter(has, record.acknowledged)),
         posts=[it for it in record.posts if not it[3] or it[3]["epoch"] <= epoch],
         seen=list(filter(has, record.seen)),
+        # A refusal of a reused id is judged by the first result, which may be lost with it.
+        outcomes=[(answer, outcome) for answer, outcome in record.outcomes if answer["epoch"] <= epoch or answer.get("reason") != "id_reused"],
         states=[it for it in record.states if it.epoch <= epoch],
         pages=[it for it in record.pages if it[3]["epoch"] <= epoch],
         restored_after=(*record.restored_after, epoch),

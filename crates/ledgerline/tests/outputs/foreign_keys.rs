@@ -12,7 +12,7 @@ use crate::application::{LINKED, Link};
 use crate::site::{Process, Site};
 use crate::{copied_epoch, eventually, pay};
 
-const ROUNDS: u64 = 15;
+const ROUNDS: u64 = 30;
 const COMMITS: usize = 5;
 /// Ids and codes are below this, so that rows often take each other's.
 const VALUES: u32 = 6;
@@ -314,6 +314,10 @@ pub fn leave_the_users_rows_alone(site: &Site) {
         ALTER TABLE reviews ADD FOREIGN KEY (link) REFERENCES bank.first ON DELETE CASCADE,
             ADD FOREIGN KEY (id, link) REFERENCES bank.second (id, link) ON UPDATE CASCADE",
     );
+    for (reloads, context) in [(false, "a trade"), (true, "a trade in a reload")] {
+        story.check(story.traded(), reloads, context);
+        assert_eq!(story.sql("TABLE reviews"), "1|2", "after {context}");
+    }
     story.check(tables([ONE, &[(1, Some(1))], &[]]), false, "a move and a delete");
     assert_eq!(story.sql("TABLE reviews"), "1|2");
     site.control_postgres("stop");

@@ -129,6 +129,24 @@ async fn a_voter_and_an_empty_server_fork_no_lane_at_an_arbiter_that_lacks_a_rul
     assert!(records.iter().any(|record| record == "without the first"));
 }
 
+/// An expected failure. The two see just what they would if the others had never gone on.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a committed record is gone")]
+async fn a_server_that_returns_empty_to_an_arbiter_that_was_rolled_back_forks_no_lane() {
+    let (mut cluster, load, _) = pair().await;
+    drop(load);
+    cluster.kill(0);
+    cluster.start(2);
+    append_and_read_all(&cluster, "rolled back").await;
+    cluster.kill(2);
+    cluster.wipe(1);
+    // The older state lacks the ruling by which those two went on.
+    std::fs::remove_dir_all(cluster.folder(0).with_file_name("rulings")).unwrap();
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    let records = append_and_read_all(&cluster, "after the return").await;
+    assert!(records.iter().any(|record| record == "rolled back"), "a committed record is gone");
+}
+
 /// Returns lane 0's records, once they include this one.
 async fn append_and_read_all(cluster: &Cluster, last: &'static str) -> Vec<bytes::Bytes> {
     let client = cluster.new_client();

@@ -94,6 +94,7 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
         ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 25));
     assert_eq!((&all_events[..20], &all_results[..20]), (&events[..], &results[..]));
     let shift = all_events[20].0 - 20;
+    assert!(shift >= 1 << 32, "the offsets leapt by only {shift}");
     let offset = |number| number as i64 + if number < 20 { 0 } else { shift };
     assert_eq!(all_events, Vec::from_iter((0..25).map(|number| (offset(number), event(number)))));
     for (number, (own, result)) in all_results.iter().enumerate() {

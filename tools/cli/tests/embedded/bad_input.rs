@@ -99,9 +99,13 @@ fn a_ledger_in_an_older_format_is_refused_and_left_as_it_is() {
     let new = fs::read_to_string(&identity).unwrap();
     let old = format!(r#"{{"version":1,{}"#, new.split_once(',').unwrap().1);
     fs::write(&identity, &old).unwrap();
+    // That format had no second copies. With one, this would be a damaged file that is put back.
+    let copies = site.dir().join("checkpoints/copies");
+    fs::remove_dir_all(&copies).unwrap();
     let error = fails(&mut site.serve_command());
     assert!(error.contains("in format 1") && error.contains("the binary that wrote it"), "{error}");
     assert_eq!(fs::read_to_string(&identity).unwrap(), old);
+    assert!(!copies.exists());
 
     fs::write(&identity, new).unwrap();
     assert_eq!(site.serve().client.balance(1), 9_980);

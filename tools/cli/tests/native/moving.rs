@@ -1,6 +1,9 @@
 //! The move from an outside Kafka, as docs/how-to/native-topics.md describes it.
 
+use std::net::TcpStream;
 use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::programs::Running;
 use crate::stage::{CONFIG, Site, json, wait_until};
@@ -23,14 +26,23 @@ fn a_ledger_leaves_its_kafka_with_its_tables_and_the_ids_that_it_has_seen() {
     through_kafka("-P -t transfers", &format!("{TRANSFER}\n"));
     let before = json(&through_kafka("-C -t transfers.results -c 1", "")[0]);
 
-    for node in listing["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "node") {
-        let pid = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
-        rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
-    }
+    let signal_all = |role: &str, signal| {
+        let processes = listing["processes"].as_array().unwrap();
+        for process in processes.iter().filter(|process| process["role"] == role) {
+            let pid = Pid::from_raw(process["pid"].as_i64().unwrap() as i32).unwrap();
+            kill_process(pid, signal).unwrap();
+        }
+    };
+    signal_all("node", Signal::TERM);
     wait_until("the nodes have stopped", || {
         site.run("status --config old/ledgerline.toml").is_err()
     });
     site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
+    // Only the old store stays up.
+    ["broker", "controller", "log"].iter().for_each(|role| signal_all(role, Signal::KILL));
+    wait_until("the broker is gone", || {
+        TcpStream::connect(listing["kafka"].as_str().unwrap()).is_err()
+    });
     site.succeeds(&format!(
         "local up --dir ledger --brokers 0 --from export {shape} --port-base {}",
         base + 16

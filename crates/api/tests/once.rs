@@ -144,6 +144,23 @@ fn an_id_is_rejected_as_reused_only_if_a_value_that_the_stream_reads_differs() {
 }
 
 #[test]
+fn an_unread_member_that_no_type_could_hold_does_not_make_a_retry_another_event() {
+    let deep = "[".repeat(200) + &"]".repeat(200);
+    for memo in [r#""half an emoji \ud83d""#, "1e999", &deep] {
+        let first = format!(r#"{{"id":"a","memo":{memo},"amount":100,"try":1}}"#);
+        for (old, new, expected) in [
+            (r#""amount":100"#, r#" "amount": 100"#, "same"),
+            (r#""try":1"#, r#""try":2"#, "alike"),
+            (memo, r#""whole""#, "alike"),
+            ("100", "101", "reused"),
+        ] {
+            let second = first.replacen(old, new, 1);
+            assert_eq!(verdict(&first, &second), expected, "{second}");
+        }
+    }
+}
+
+#[test]
 fn an_event_with_very_many_members_or_the_largest_result_is_still_told_from_another() {
     let unread: String = (0..1000).map(|number| format!(r#""m{number}":1,"#)).collect();
     let longest = "x".repeat(MAX_RESULT_BYTES - r#""status":"applied","output":"""#.len());

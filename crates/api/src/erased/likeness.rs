@@ -11,6 +11,7 @@ use std::fmt;
 
 use serde::Deserializer;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::numbers::{json_numbers, without_exponent};
@@ -54,11 +55,15 @@ impl<'a> Likeness<'a> {
         let start = out.len();
         out.extend([0; 9]);
         let mut count = 0;
-        let values = digest_of_values(value, &mut |member| {
-            count += 1;
-            if count <= MOST_MEMBERS {
-                out.extend(member);
-            }
+        let values = [Reading::Whole, Reading::ByMember].into_iter().find_map(|reading| {
+            count = 0;
+            out.truncate(start + 9);
+            digest_of_values(value, reading, &mut |member| {
+                count += 1;
+                if count <= MOST_MEMBERS {
+                    out.extend(member);
+                }
+            })
         });
         if count > MOST_MEMBERS || values.is_none() {
             count = 0;
@@ -172,15 +177,28 @@ fn member_digest(name: &[u8], value: u64) -> MemberDigest {
     digest
 }
 
+/// How an event's JSON is parsed. Both ways give the same digests.
+#[derive(Clone, Copy)]
+enum Reading {
+    Whole,
+    /// This is slower, but gets past a member that serde can only skip, such as a string with half an
+    /// emoji. Its text then stands for its value.
+    ByMember,
+}
+
 /// The digest of a JSON, Avro or Protobuf event, whose top-level members go to `each`.
-fn digest_of_values(value: &[u8], each: &mut dyn FnMut(MemberDigest)) -> Option<u64> {
+fn digest_of_values(
+    value: &[u8],
+    reading: Reading,
+    each: &mut dyn FnMut(MemberDigest),
+) -> Option<u64> {
     let value = Fields::without_notes(value);
     let json = match Fields::of(&value) {
         Some(fields) => Cow::Owned(fields.to_json().ok()?),
         None => Cow::Borrowed(value.strip_prefix(super::BYTE_ORDER_MARK).unwrap_or(&value)),
     };
     let mut parser = serde_json::Deserializer::from_slice(&json);
-    let digester = Digester { numbers: &mut json_numbers(&json), each: Some(each) };
+    let digester = Digester { numbers: &mut json_numbers(&json), reading, each: Some(each) };
     let digests = digester.deserialize(&mut parser).ok()?;
     parser.end().ok().map(|()| digests.exact)
 }
@@ -206,12 +224,20 @@ enum Kind {
     Text,
     List,
     Object,
+    Unparsed,
 }
 
 impl ValueDigests {
     fn of(kind: Kind, bytes: &[u8], is_empty: bool) -> ValueDigests {
         let exact = xxh3_64_with_seed(bytes, kind as u64);
         ValueDigests { exact, loose: if is_empty { ABSENT } else { exact } }
+    }
+
+    fn of_member(json: &str) -> ValueDigests {
+        let numbers = &mut json_numbers(json.as_bytes());
+        let digester = Digester { numbers, reading: Reading::Whole, each: None };
+        let digests = digester.deserialize(&mut serde_json::Deserializer::from_str(json));
+        digests.unwrap_or_else(|_| ValueDigests::of(Kind::Unparsed, json.as_bytes(), false))
     }
 
     fn of_number(text: &str) -> ValueDigests {
@@ -234,12 +260,13 @@ fn is_decimal(text: &str) -> bool {
 struct Digester<'n, 'j, 'e> {
     /// The texts of the numbers that are still to come, since serde passes on only their doubles.
     numbers: &'n mut dyn Iterator<Item = &'j str>,
+    reading: Reading,
     each: Option<&'e mut dyn FnMut(MemberDigest)>,
 }
 
 impl<'j> Digester<'_, 'j, '_> {
     fn inner(&mut self) -> Digester<'_, 'j, 'static> {
-        Digester { numbers: self.numbers, each: None }
+        Digester { numbers: self.numbers, reading: Reading::Whole, each: None }
     }
 
     fn number<E: de::Error>(self) -> Result<ValueDigests, E> {
@@ -309,7 +336,12 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
         let mut count = 0;
         let mut last_name = Cow::default();
         while let Some(MemberName(name)) = members.next_key()? {
-            let value = members.next_value_seed(self.inner())?;
+            let value = match self.reading {
+                Reading::Whole => members.next_value_seed(self.inner())?,
+                Reading::ByMember => {
+                    ValueDigests::of_member(members.next_value::<&RawValue>()?.get())
+                }
+            };
             let add = |sum: u64, digest: u64| match digest {
                 ABSENT => sum,
                 _ => sum.wrapping_add(xxh3_64_with_seed(name.as_bytes(), digest)),

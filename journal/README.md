@@ -13,6 +13,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
+- [sql-evaluator](sql-evaluator.md): one interpreter declares and applies SQL events, and what PostgreSQL does that no evaluator can copy.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [starting-over-is-a-restore](starting-over-is-a-restore.md): a new ledger continues a checkpoint or loads bare tables, and the user names which.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
@@ -57,6 +58,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
 - [reused-ids](reused-ids.md): an id that came again with other values answered `applied`; comparing values so that no honest retry fails.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
+- [one-rule-for-clocks](one-rule-for-clocks.md): a node counts on by its uptime, an operator confirms corrections, and what a reboot hides.
 - [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.
@@ -210,6 +212,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [failures-under-load](failures-under-load.md): three tests that failed now and then, and their causes.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
+- [scheduling-the-check](scheduling-the-check.md): where the check's time goes, single tests scheduled by weight, and what is compiled only once.
 
 ## Measuring
 

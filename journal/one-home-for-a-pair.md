@@ -40,3 +40,4 @@ now gives B and C a copy. `a_voter_and_an_empty_server_fork_no_lane_at_an_arbite
 Take two histories. In the first, A is cut off, and B loses its disk while C is dead. In the second, B and C also went on in between, before C died and B lost its disk. The store
 was then rolled back at its own address, to before their ruling. A's disk and memory, B's empty disk, and every byte of the store are the same in both, and so are all addresses. The
 first must go on, since a voter may lose its disk. So the second goes on too. It takes the loss of a disk and of both copies of a ruling while a third server is dead. A node that has read a lost record still halts the ledger.
+`a_server_that_returns_empty_to_an_arbiter_that_was_rolled_back_forks_no_lane` is the expected failure.

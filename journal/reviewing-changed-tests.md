@@ -714,3 +714,32 @@ These were read by someone who did not make them. Nothing was run for these verd
 | A run whose index holds texts starts with no large notes (the same). | As strict, since such starting tables are not legal. |
 | `scopes.py` excuses no page and no change, and needs an exact restore of each table (dcdf990f). | Stricter. |
 | The independent check repeats its own request to delete a topic. | As strict. It still fails if the topic stays. |
+
+## The cures for files, clocks and starting over, and the faster check
+
+A model that wrote none of these changes read them against b4edeaf4, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| `a_server_that_returns_empty_to_the_old_arbiter_forks_no_lane` moves the arbiter, where it deleted its rulings. | Right for a move, which is what its name says. But **the old story, a rollback, still forks a lane, and has lost its expected failure** and its mark on D17. Mended: both are back, as `a_server_that_returns_empty_to_an_arbiter_that_was_rolled_back_forks_no_lane`. |
+| The cluster simulator's check of dates allows 6 s under `--slow-clocks`. | **Loosened after two seeds had failed, and by too much.** The rule steers by 1 ms a second, unless an uptime leaps. A node that follows steps of up to 5 s would pass. No test runs that mode. The other modes allow no early date. |
+| `output_clients.py` accepts a gap of 2^32 or more after a restore. | **Weaker.** It allows one in every page, and nothing notices records that are skipped beside it. `records_offsets_and_sequences_of_native_topics_come_along` likewise accepts any shift. Mended: the judge `never_skipped` finds no record within a leap, and allows one leap for each restore. The test demands a shift of 2^32. |
+| `checks/formats` rejects unknown schemas by command, and no longer waits 90 s. | Accepted, as that is the new rule. Every result is still compared, and a unit test covers a long denial. |
+| The sink's tests of imitated keys are deleted. | Accepted, as the code is gone, and refusals are tested. But **the random test has 15 of its 30 seeds,** and no row of the user's refers to rows that trade values or are reloaded. Mended: it has 30 seeds, and `leave_the_users_rows_alone` has a trade and a reload. |
+| The tests of waits and unread records in starting over are deleted. | Stricter: a retry must get its first answer, and records and commits must survive. A load of bare tables no longer guards against retries, and the user names it. |
+| `a_successor_takes_no_schemas_id_to_another_registry_…` and `starting_over_inherits_nothing_that_the_new_file_spells_out` are deleted. | **Two guards were lost.** A successor keeps the old registry's ids under a new registry, and copies headers that its file turns off. Mended, each with a test that failed first. A restore from a backup may still name a mirror of the registry. `registry = false`, `schemas = false` and a shorter `tables` are still overridden, as the changelog says. |
+| The calendar's unit tests became a table. | Stricter, but the table is handed only quorums. **No unit test still shows that one log server of three dates no batch.** |
+| `scripts/check` schedules single tests. | It runs every check that ran, with no retry, and both demands on coverage are back. It has lost the guard that fails if cargo lists no tests. |
+| `checks/old-ledgers` retries after a 429. | A little looser, since that also holds for the older archives. |
+| A handover's test no longer bounds the checkpoints that are kept. | Accepted. The bound made moments unrestorable, and the release is still checked. |
+| Two scripts of hotfixes, and the rollouts' tests, first run `version hotfix`. | As strict. That command takes no checkpoint, and the verdicts are the same. |
+| The other tests follow `id_reused`, leaping offsets, second copies and new flags. | As strict, or stricter. Several expected failures must now pass. |
+| The guarantees, limits, `SECURITY.md` and `PROMISES.md` | No promise is weaker, but nodes without timers now also wait for clocks that agree. SR4, the row for `read` tokens and two names in `release.toml` are out of date. Mended. |
+
+Three more changes came with the mending, and that reader has not seen them.
+
+| change | why |
+| --- | --- |
+| The judge `outcomes` compares a look-up after `id_reused` with the id's first recorded result. | It used the model's result, which lacks `payment`, so it failed on right answers. After a restore, it leaves out such refusals from the lost epochs. |
+| `a_ledger_in_an_older_format_is_refused_and_left_as_it_is` deletes `copies/`, and demands that none is made. | Format 1 had no second copies. Beside a whole copy, the forged file was only a damaged one, and was put back. |
+| `a_ledger_leaves_its_kafka_…` kills the old broker, controller and log server before the move. | It had left the whole old cluster running, though the move needs only its store. |

@@ -13,7 +13,7 @@ All figures here are from a 32-core VM that seven other builds shared, at a load
 | Kafka's and S3Proxy's Java machines, of which about 900 start | 180 |
 | nodes, log servers and commands | 57 |
 | the simulators | about 190, estimated from samples of seeds |
-| clippy, rustdoc and the planted bugs | about 45 |
+| clippy, rustdoc and the planted bugs | 52 |
 
 That run was stopped before its simulators had ended. The sum is about 20 minutes of 32 cores, so the check is now bound by CPU,
 and a better schedule would gain little more.
@@ -54,5 +54,5 @@ The latter was a race in the test harness, which now waits until the broker has 
 ## Coverage
 
 `real_nodes` again demands ten tables that turn to inserts in its first 200 seeds, and five overtaken followers in the first 20 of each mode.
-The seeds that were added meanwhile still run. Earlier counts were 8 to 19, and 6 to 10, so a change that redraws the seeds can fail either demand.
+The seeds that were added meanwhile still run. At d14b8c39 the counts were 12, and 6 with `--native`. Earlier ones were 8 to 19, and about 6 to 10. So a change that redraws the seeds can fail either demand.
 Then make the simulator take that path more often.

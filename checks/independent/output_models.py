@@ -47,6 +47,7 @@ class Model:
     streams: list[str]
     outputs: dict[str, int] = {}  # With their numbers of partitions.
     tables: dict[str, tuple[int, dict[str, Callable]]]  # Those with a feed: the length of the key, and how to read each column.
+    outcomes: dict[str, tuple[bytes, dict]]  # Each id's first event and result, in a model that runs ids once.
 
     def __init__(self, rows: Rows) -> None:
         self.rows = rows

@@ -48,6 +48,8 @@ impl Folder {
         }
         let held_a_config = path.join(CONFIG_FILE).exists();
         if !held_a_config {
+            // A command that ran beside a refused start may have made it again. Only an empty one goes.
+            let _ = fs::remove_dir(path.join(CHECKPOINTS_FOLDER));
             // The lost file may have had tokens, so writing a new one is left to the operator.
             ensure!(
                 !path.join(ORDER_LOG_FOLDER).is_dir(),

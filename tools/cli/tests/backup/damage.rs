@@ -196,3 +196,11 @@ fn whoever_finishes_a_restore_deletes_the_segments_of_an_interrupted_one() {
     site.succeeds(init);
     assert!(!site.path("new/store").join(&stray).exists());
 }
+
+/// `status` makes that folder if it reads the file of a restore that is just being refused.
+#[test]
+fn an_empty_folder_of_checkpoints_stops_no_new_ledger() {
+    let site = Site::new();
+    fs::create_dir_all(site.path("new/checkpoints")).unwrap();
+    site.serve("new", "--from tables").stop();
+}

@@ -50,5 +50,6 @@ narrower: no answer that was given changes, and a restore that would differ is r
 ## The tests
 
 `changed_logic_takes_an_idle_ledger_over_only_on_the_operators_word` and `changed_logic_is_refused_by_an_idle_cluster_and_a_build_that_agrees_is_not`.
-The second failed in 4 of 11 runs on a busy machine. Slow saves were the wrong guess: the digests were there. The test had taken a ready node for one that
-had taken over, but a refused build is ready until it would claim a lane. It now waits for the exit.
+The second failed in 4 of 11 runs on a busy machine. Slow saves were a wrong guess, as the digests were there. So was a test that looked too early: made
+to wait for the exit, it failed again. Each node had compared only its own shard's samples. By reading, a shard with none won the claim for the build,
+and the refusal of the other then lapsed. Now every node reads every node's samples, once in a deploy.

@@ -38,12 +38,12 @@ impl Node {
         }
     }
 
-    /// A build needs every shard, so each node compares only its own shard's samples. Events wait
-    /// while a build's replicas start again together, so a process does not compare a second time.
+    /// Any shard's bid can win the claim for its build, so each node compares every node's samples. Events
+    /// wait while a build's replicas start again together, so a process does not compare a second time.
     async fn compare_samples(
         &self,
         (own, claim): (Build, Claim),
-        Role { identity, id, application, .. }: &Role<'_>,
+        Role { identity, application, .. }: &Role<'_>,
         store: &CheckpointStore,
     ) -> Result<Option<String>> {
         let compared = Some((claim.build, application.version()));
@@ -51,9 +51,8 @@ impl Node {
             return Ok(None);
         }
         let members = identity.configuration.members.iter();
-        let siblings = members.filter(|member| member.id.shard == id.shard);
-        let changes = siblings
-            .map(|member| change_of_logic(application, (own, claim), (store, &member.name)));
+        let changes =
+            members.map(|member| change_of_logic(application, (own, claim), (store, &member.name)));
         let change = try_join_all(changes).await?.into_iter().flatten().next();
         *self.agrees_with.lock() = compared.filter(|_| change.is_none());
         Ok(change)

@@ -62,4 +62,11 @@ clocks move a running count faster than slow drift. `examples/cards/tests/holds`
 
 The cluster simulator checks each native result's date, and `--slow-clocks` sets all clocks back. Its seed 7 broke the first form of the rule: an
 uptime leapt a year while the clocks were behind, and the node asked only the clocks whether it had. It now asks the other nodes first.
-That check first demanded the true time even under slow clocks, which seeds 2 and 7 missed by 5 and 138 ms. The rule lets such clocks steer, so there it allows 6 s.
+That check first demanded the true time even under slow clocks, which seeds 2 and 7 missed by 5 and 138 ms. The rule lets such clocks steer, and no rule can
+do without that, as an uptime drifts too. For a while the check allowed 6 s there, which would have hidden a node that followed a step. It now allows 1 ms for each second
+since the clocks were first set back, and 6 s only after an uptime has leapt.
+
+Seed 16 then put a year's leap into the log. The nodes of a new ledger wait for no other's count, as none has one, and that had lasted until their
+first restart. Now only the first count is taken without waiting.
+
+`one_log_server_dates_no_batch_and_the_replica_is_told_to_wait` covers the quorum, which the table leaves out.

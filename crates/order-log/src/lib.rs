@@ -25,7 +25,9 @@ mod wire;
 
 use serde::{Deserialize, Serialize};
 
-pub use client::{Client, ClientConfig, ClockReadings, Plan, Reader, Records, Recovered, Zones};
+pub use client::{
+    Client, ClientConfig, ClockReading, ClockReadings, Plan, Reader, Records, Recovered, Zones,
+};
 pub use error::{Error, ReadError};
 pub use history::{History, Origin};
 pub use notes::notes_path;

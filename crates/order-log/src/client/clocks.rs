@@ -18,17 +18,19 @@ const FRESH: Duration = Duration::from_secs(2);
 const FIRST_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// What each server's wall clock last showed.
+/// What each server's wall clock last showed, by the server's name.
 #[derive(Clone, Default)]
-pub struct ClockReadings(BTreeMap<String, ClockReading>);
+pub struct ClockReadings(pub BTreeMap<String, ClockReading>);
 
+/// One server's answer.
 #[derive(Clone, Copy)]
-struct ClockReading {
+pub struct ClockReading {
     /// Since 1970.
-    shown: Duration,
-    /// These two are by the caller's uptime.
-    asked_at: Duration,
-    answered_at: Duration,
+    pub shown: Duration,
+    /// When it was asked, by the caller's uptime.
+    pub asked_at: Duration,
+    /// When the answer came, likewise.
+    pub answered_at: Duration,
 }
 
 impl ClockReadings {

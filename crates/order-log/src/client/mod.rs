@@ -24,7 +24,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
-pub use self::clocks::ClockReadings;
+pub use self::clocks::{ClockReading, ClockReadings};
 use self::directory::Directory;
 pub use self::placement::Zones;
 pub use self::read::{Reader, Records};

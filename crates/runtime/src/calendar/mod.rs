@@ -110,12 +110,22 @@ impl Duty {
     }
 }
 
+/// Whether other nodes may know the time, and so are worth waiting for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Witnesses {
+    /// It is the only node.
+    None,
+    /// The ledger is new, so all nodes take their first count from the clocks.
+    OnceCounting,
+    Always,
+}
+
 /// Tells one replica the time.
 pub(crate) struct Timekeeper {
     calendar: Arc<Calendar>,
     duty: Duty,
     bulletins: Bulletins,
-    patience: Duration,
+    witnesses: Witnesses,
     /// What the replica was last told, if anything.
     told: Option<Option<RangeInclusive<CalendarTime>>>,
     looked_at: Option<Duration>,
@@ -123,12 +133,11 @@ pub(crate) struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// `has_witnesses` says whether other nodes may know the time.
     pub fn new(
         calendar: Arc<Calendar>,
         duty: Duty,
         (folder, store): (&Path, &CheckpointStore),
-        (bulletins, has_witnesses): (Bulletins, bool),
+        (bulletins, witnesses): (Bulletins, Witnesses),
     ) -> Timekeeper {
         calendar.is_awaited.store(false, Relaxed);
         let _noting = (duty != Duty::None).then(|| {
@@ -136,8 +145,7 @@ impl Timekeeper {
             calendar.reckoning.lock().get_or_insert_with(resume);
             AbortOnDropHandle::new(tokio::spawn(boot_time::keep(calendar.clone(), folder.into())))
         });
-        let patience = if has_witnesses { PEER_PATIENCE } else { Duration::ZERO };
-        Timekeeper { calendar, duty, bulletins, patience, told: None, looked_at: None, _noting }
+        Timekeeper { calendar, duty, bulletins, witnesses, told: None, looked_at: None, _noting }
     }
 
     /// The input that the replica needs, if the calendar has moved. Its latest time is no earlier than
@@ -163,7 +171,12 @@ impl Timekeeper {
         let mut reckoning = self.calendar.reckoning.lock();
         let Some(reckoning) = reckoning.as_mut() else { return };
         let before = reckoning.count(uptime);
-        reckoning.look(uptime, &clocks, &peers, self.patience);
+        let patience = match self.witnesses {
+            Witnesses::None => Duration::ZERO,
+            Witnesses::OnceCounting if reckoning.knows_nothing() => Duration::ZERO,
+            Witnesses::OnceCounting | Witnesses::Always => PEER_PATIENCE,
+        };
+        reckoning.look(uptime, &clocks, &peers, patience);
         let after = reckoning.count(uptime);
         let is_as_before = before.zip(after).is_some_and(|(before, after)| {
             before.surely_come().abs_diff(after.surely_come()) < ALARM_POLL
@@ -218,4 +231,52 @@ fn read_clocks(order: &dyn Order) -> (Duration, Vec<TimeBounds>) {
 
 fn in_millis(time: Duration) -> CalendarTime {
     CalendarTime(time.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use ledgerline_order_log::{ClockReading, ClockReadings};
+    use ledgerline_protocol::{LaneId, NodeId, ShardId};
+
+    use super::*;
+
+    const NOON: Duration = Duration::from_secs(1_800_000_000);
+
+    /// So many log servers have just shown noon.
+    struct Heard(usize);
+
+    impl Order for Heard {
+        fn read(&self, _: LaneId, _: i64, _: bool) {}
+
+        fn append(&self, _: LaneId, _: Bytes) {}
+
+        /// They are dated ahead, so that no pause of the test makes them stale.
+        fn clock_readings(&self) -> Option<ClockReadings> {
+            let reading =
+                ClockReading { shown: NOON, asked_at: Duration::MAX, answered_at: Duration::MAX };
+            Some(ClockReadings((0..self.0).map(|name| (name.to_string(), reading)).collect()))
+        }
+    }
+
+    #[test]
+    fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
+        for (servers, is_told_the_time) in [(0, false), (1, false), (2, true)] {
+            let calendar = Calendar::default();
+            *calendar.reckoning.lock() = Some(Reckoning::default());
+            let mut timekeeper = Timekeeper {
+                calendar: Arc::new(calendar),
+                duty: Duty::Dates,
+                bulletins: Bulletins::new(NodeId { shard: ShardId(0), replica: 0 }),
+                witnesses: Witnesses::None,
+                told: None,
+                looked_at: None,
+                _noting: None,
+            };
+            let Some(Input::Calendar(time)) = timekeeper.poll(&Heard(servers)) else {
+                panic!("the replica was told nothing")
+            };
+            assert_eq!(time.is_some(), is_told_the_time, "with {servers} log servers");
+        }
+    }
 }

@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::backup::archiver::Archiver;
-use crate::calendar::{Duty, Timekeeper};
+use crate::calendar::{Duty, Timekeeper, Witnesses};
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -140,9 +140,11 @@ impl Node {
                 Duty::of(identity.layout.lanes_of(node.shard).next(), application.has_timers())
             }
         };
-        // No node of a new ledger knows the time.
-        let has_witnesses =
-            identity.layout.all_nodes().count() > 1 && !checkpoint.calendar().is_unknown();
+        let witnesses = match identity.layout.all_nodes().count() {
+            1 => Witnesses::None,
+            _ if checkpoint.calendar().is_unknown() => Witnesses::OnceCounting,
+            _ => Witnesses::Always,
+        };
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
@@ -157,7 +159,7 @@ impl Node {
                 self.gateway.calendar.clone(),
                 duty,
                 (&self.own.dir, checkpoint_store),
-                (bulletins.clone(), has_witnesses),
+                (bulletins.clone(), witnesses),
             ),
             gateway: self.gateway.clone(),
             log: log.clone(),

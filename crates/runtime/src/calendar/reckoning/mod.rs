@@ -102,6 +102,11 @@ impl Reckoning {
         self.counted(now).filter(|_| is_watched && self.unwatched.is_zero())
     }
 
+    /// Whether neither it nor its predecessor has had a count.
+    pub fn knows_nothing(&self) -> bool {
+        matches!(self.knowledge, Knowledge::Nothing)
+    }
+
     fn counted(&self, now: Duration) -> Option<Count> {
         let Knowledge::Counting(count, at) = self.knowledge else { return None };
         Some(count.after(now.saturating_sub(at)))

@@ -13,6 +13,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
+- [sql-evaluator](sql-evaluator.md): one interpreter declares and applies SQL events, and what PostgreSQL does that no evaluator can copy.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [starting-over-is-a-restore](starting-over-is-a-restore.md): a new ledger continues a checkpoint or loads bare tables, and the user names which.
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
@@ -211,6 +212,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [failures-under-load](failures-under-load.md): three tests that failed now and then, and their causes.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
+- [scheduling-the-check](scheduling-the-check.md): where the check's time goes, single tests scheduled by weight, and what is compiled only once.
 
 ## Measuring
 

@@ -234,5 +234,6 @@ def make_archives(
                     ledger.stop()
                 archive = HERE / "archives" / f"{prefix}-{kind}-{ending}.tar.xz"
                 logs = ["--exclude=output.log*", "--exclude=ledger.log", "--exclude=LOG", "--exclude=LOG.old.*"]
-                subprocess.run(["tar", "-cJSf", archive, "--xattrs", *logs, "-C", site, "."], check=True)
+                # With its note of the time, a ledger would hold its timers once the archive is 4 days old.
+                subprocess.run(["tar", "-cJSf", archive, "--xattrs", *logs, "--exclude=boot-time", "-C", site, "."], check=True)
                 print(f"{archive.name}: {archive.stat().st_size >> 10} KiB")

@@ -44,7 +44,6 @@ impl World {
         let key = (!self.dice.one_in(4)).then(|| self.dice.any());
         // A clock that leaps shortens the window, and then only a client's time protects it.
         let is_timed = key.is_some() && (self.scenario.lifetime.is_some() || self.dice.one_in(2));
-        let is_timed = is_timed && !self.scenario.has_slow_clocks;
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let stream = StreamId(self.dice.index(self.scenario.streams(self.configuration)) as u16);
         let index = self.add_request(stream, key, is_timed.then_some(now.as_millis()), lines);
@@ -161,6 +160,7 @@ impl World {
             422 if posted.has_rival => "keys reused",
             429 if text.contains("is offered more") => "posts refused unread",
             429 | 503 => "posts turned away",
+            400 if self.clocks_set_back_at.is_some() && text.contains("ahead") => "times ahead",
             404 if is_added => "posts turned away",
             504 if !text.contains("\"expired\":true") => return self.note("outcomes unknown"),
             504 if may_be_old => {

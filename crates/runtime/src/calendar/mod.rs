@@ -259,24 +259,38 @@ mod tests {
         }
     }
 
+    fn is_told_the_time(reckoning: Reckoning, witnesses: Witnesses, servers: usize) -> bool {
+        let calendar = Calendar { reckoning: Mutex::new(Some(reckoning)), ..Calendar::default() };
+        let mut timekeeper = Timekeeper {
+            calendar: Arc::new(calendar),
+            duty: Duty::Dates,
+            bulletins: Bulletins::new(NodeId { shard: ShardId(0), replica: 0 }),
+            witnesses,
+            told: None,
+            looked_at: None,
+            _noting: None,
+        };
+        let Some(Input::Calendar(time)) = timekeeper.poll(&Heard(servers)) else {
+            panic!("the replica was told nothing")
+        };
+        time.is_some()
+    }
+
     #[test]
     fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
-        for (servers, is_told_the_time) in [(0, false), (1, false), (2, true)] {
-            let calendar = Calendar::default();
-            *calendar.reckoning.lock() = Some(Reckoning::default());
-            let mut timekeeper = Timekeeper {
-                calendar: Arc::new(calendar),
-                duty: Duty::Dates,
-                bulletins: Bulletins::new(NodeId { shard: ShardId(0), replica: 0 }),
-                witnesses: Witnesses::None,
-                told: None,
-                looked_at: None,
-                _noting: None,
-            };
-            let Some(Input::Calendar(time)) = timekeeper.poll(&Heard(servers)) else {
-                panic!("the replica was told nothing")
-            };
-            assert_eq!(time.is_some(), is_told_the_time, "with {servers} log servers");
-        }
+        let told = [0, 1, 2]
+            .map(|servers| is_told_the_time(Reckoning::default(), Witnesses::None, servers));
+        assert_eq!(told, [false, false, true]);
+    }
+
+    #[test]
+    fn a_new_ledgers_node_takes_only_its_first_count_without_waiting_for_another() {
+        assert!(is_told_the_time(Reckoning::default(), Witnesses::OnceCounting, 3));
+        // All of the uptime has passed unseen, and the clocks are far behind the count.
+        let time = TimeBounds { earliest: NOON * 2, latest: NOON * 2 };
+        let count = Count { time, unconfirmed: Duration::ZERO };
+        let unsure = || Reckoning::resuming(count, Some(Duration::ZERO));
+        assert!(!is_told_the_time(unsure(), Witnesses::OnceCounting, 3));
+        assert!(is_told_the_time(unsure(), Witnesses::None, 3));
     }
 }

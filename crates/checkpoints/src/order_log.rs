@@ -41,13 +41,17 @@ impl CheckpointStore {
         self.objects.put(PLANNED, document::encode(&planned)).await
     }
 
-    /// Whether this is a cluster whose nodes have run. If the mark is lost, a checkpoint shows
-    /// that, or else the deposition that a node makes before it reads the order log.
+    /// Whether this is a cluster whose nodes have run. If the mark is lost, a checkpoint after the
+    /// one that it began with shows that, or else the deposition that a node makes before it reads
+    /// the order log.
     pub async fn has_used_log_servers(&self) -> Result<bool> {
-        let has_checkpoint = self.checkpoints().await?.pop() > Some(Epoch(0));
-        Ok(self.log_servers().await?.is_some()
-            || self.has_depositions().await?
-            || has_checkpoint && self.identity_in(0).await?.is_cluster())
+        if self.log_servers().await?.is_some() || self.has_depositions().await? {
+            return Ok(true);
+        }
+        let Some(newest) = self.checkpoints().await?.pop() else { return Ok(false) };
+        let identity = self.identity_in(0).await?;
+        let first = identity.configuration.ancestry.map_or(Epoch(0), |ancestry| ancestry.epoch);
+        Ok(newest > first && identity.is_cluster())
     }
 
     /// Whether the record of the log servers has a later revision than this.

@@ -467,3 +467,21 @@ fn a_node_with_another_list_than_init_had_creates_no_order_log_until_that_is_app
     cluster.becomes_healthy();
     assert!(changed.iter().all(|name| cluster.lanes_counted_in(name) > 0));
 }
+
+#[test]
+fn a_successor_may_get_other_log_servers_before_its_first_start() {
+    let mut cluster = Cluster::serving();
+    cluster.kill(&["node0", "node1"]);
+    cluster.run("snapshot export --final").unwrap();
+    LOG_SERVERS.iter().for_each(|name| cluster.wipe(name));
+    let root = cluster.root.path();
+    ["node0", "node1"].iter().for_each(|name| fs::remove_dir_all(root.join(name)).unwrap());
+    fs::rename(root.join("store"), root.join("old-store")).unwrap();
+    cluster.run("init --from-store old-store").unwrap();
+
+    let changed = ["log0", "log1", "log3"];
+    cluster.write(&changed, &[0, 0]);
+    cluster.start(&changed);
+    cluster.run("order-log apply").unwrap();
+    cluster.with_nodes();
+}

@@ -30,6 +30,9 @@ so A finds either that ruling, or an address that it does not obey. It then wait
 - one voter dies for good, and the pair had no home yet, as the store was down or the pair was a fraction of a second old;
 - the two voters use different copies of the store. The leader warns of that.
 
+There was a fourth, which an independent test found. A folder's address was its path as spelt, so a voter that was restarted with `--config ../ledgerline.toml`
+obeyed no ruling. The path is now resolved first (`every_spelling_of_a_folder_is_one_arbiter_and_its_copy_is_another`). Labels keep the spelling, so that an upgrade is no move.
+
 The rules about labels in `runtime/src/log/order/arbiter.rs` now matter for safety only to a pair without a home, and could perhaps go.
 
 **The tests.** `a_server_that_returns_empty_to_the_old_arbiter_forks_no_lane` used to delete the rulings at one address, which is a rollback and no move. It

@@ -57,10 +57,22 @@ impl CheckpointStore {
 
     /// A hash of where this process finds the store. Copies differ in it, and so may two ways to one store.
     pub fn address(&self) -> u64 {
+        self.hash_locations(|location| location.locate(""))
+    }
+
+    /// As [`Self::address`], but the same for every spelling of a folder's path.
+    pub fn resolved_address(&self) -> u64 {
+        self.hash_locations(|location| match std::fs::canonicalize(location.url()) {
+            Ok(folder) => format!("{}/", folder.display()),
+            Err(_) => location.locate(""),
+        })
+    }
+
+    fn hash_locations(&self, name_of: impl Fn(&Objects) -> String) -> u64 {
         // One path can lead to different folders on different machines.
         let describe = |location: Objects| {
             let inode = std::fs::metadata(location.url()).map_or(0, |folder| folder.ino());
-            format!("{} {inode}\n", location.locate(""))
+            format!("{} {inode}\n", name_of(&location))
         };
         xxh3_64(self.objects.apart().map(describe).collect::<String>().as_bytes())
     }

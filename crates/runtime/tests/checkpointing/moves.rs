@@ -103,3 +103,18 @@ async fn the_new_copy_allows_no_founding_on_a_log_that_has_missed_the_move() {
     assert_ne!(new.settle(&asked).await.unwrap().proposal, "b's");
     assert_eq!(new.settle(&Question { lane: 1, ..asked }).await.unwrap().proposal, "b's");
 }
+
+#[tokio::test]
+async fn every_spelling_of_a_folder_is_one_arbiter_and_its_copy_is_another() {
+    let site = Site::new().await;
+    std::os::unix::fs::symlink(OLD, site.0.path().join("link")).unwrap();
+    let address_of = async |url| {
+        let ruling = site.start("a", url).settle(&question(0, "first", "a's")).await;
+        ruling.unwrap().address
+    };
+    let home = address_of(OLD).await;
+    for spelling in ["./checkpoints", "moved/../checkpoints", "link"] {
+        assert_eq!(address_of(spelling).await, home, "{spelling}");
+    }
+    assert_ne!(address_of(NEW).await, home);
+}

@@ -75,8 +75,10 @@ impl ArbiterStore {
         };
         let address = match &found {
             // Two copies that must both consent are another arbiter than either.
-            Move::Announced(next) => in_use.store.address().rotate_left(1) ^ next.store.address(),
-            _ => newest.store.address(),
+            Move::Announced(next) => {
+                in_use.store.resolved_address().rotate_left(1) ^ next.store.resolved_address()
+            }
+            _ => newest.store.resolved_address(),
         };
         // The ruling by which the lane went on may be in the other copy alone.
         if newest.store.is_label_retired(lane, label).await? {

@@ -425,3 +425,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`Harness` passed a handler that read the clock](harness-misses-a-clock.md)
 - [One node's old file created the order log on one disk](one-old-file-creates-the-log.md)
 - [A node that was only paused could be given up](a-paused-node-was-given-up.md)
+- [A successor began with a hole in its topics, or could not begin at all](a-successor-with-a-hole.md)

@@ -1,6 +1,6 @@
 //! Which moments a backup has, and the way to one of them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -245,12 +245,7 @@ impl Backup {
 
     /// Fails as for a missing file unless a point's `files` hold every segment that it links to.
     pub async fn check_segments(&self, manifest: &Manifest, files: &[DataFile]) -> Result<()> {
-        let held = HashSet::<&str>::from_iter(files.iter().map(|file| file.path.as_str()));
-        let linked = self.store.linked_segments(manifest, &mut Default::default()).await?;
-        match linked.iter().find(|segment| !held.contains(segment.path.as_str())) {
-            Some(lost) => Err(self.files.missing(&lost.path).into()),
-            None => Ok(()),
-        }
+        Ok(self.store.check_segments(manifest, files).await?)
     }
 }
 

@@ -37,6 +37,16 @@ impl CheckpointStore {
         Ok(paths.map(DataFile::named).collect())
     }
 
+    /// Fails as for a missing file unless `files` hold every segment that a checkpoint links to.
+    pub async fn check_segments(&self, manifest: &Manifest, files: &[DataFile]) -> Result<()> {
+        let held = HashSet::<&str>::from_iter(files.iter().map(|file| file.path.as_str()));
+        let linked = self.linked_segments(manifest, &mut FollowedLinks::default()).await?;
+        match linked.iter().find(|segment| !held.contains(segment.path.as_str())) {
+            Some(lost) => Err(self.objects.missing(&lost.path)),
+            None => Ok(()),
+        }
+    }
+
     /// The segments that a checkpoint's catalogs link to, whether or not they are there. It passes
     /// over the indexes that it has `followed` before, and those in damaged segments.
     pub async fn linked_segments(

@@ -53,6 +53,19 @@ impl StoredCheckpoint {
         Ok(StoredCheckpoint { application, location, store, manifest, is_final, contents, _hold })
     }
 
+    /// Refuses if the store has lost records of native topics. A listing alone would hide that.
+    pub(super) async fn check_segments(&self) -> Result<()> {
+        let listed = self.store.segments_of(self.manifest.segment_epochs()).await?;
+        match self.store.check_segments(&self.manifest, &listed).await {
+            Err(error) if error.is_damage() => Err(error).context(
+                "the old store lacks records of its topics, and consumers would stop at them. No \
+                 ledger was created. Put the file back, take over from a backup, or pass \
+                 --accept-missing-results",
+            ),
+            checked => Ok(checked?),
+        }
+    }
+
     /// Its ledger's backups. A takeover from one sees nothing of this store, so each must name the heir.
     async fn backups(&self) -> Result<Vec<Backup>> {
         let mut backups = Vec::new();

@@ -59,6 +59,9 @@ impl Predecessor {
     /// Once it is [reached](Self::reach), refuses to replace the original by a ledger of `config` that
     /// would lack records which consumers may still be waiting for.
     pub async fn check_leaves_nothing_unread(&self, config: &Config) -> Result<()> {
+        if let (Predecessor::Store(stored), None) = (self, &config.kafka) {
+            stored.check_segments().await?;
+        }
         let Some(loss) = self.records_left_behind(config).await? else { return Ok(()) };
         let lanes = self.manifest().await?.checkpoint.lanes;
         // Whoever has posted an event has had its result, but nobody has had a timer's.

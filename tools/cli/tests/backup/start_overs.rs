@@ -75,6 +75,19 @@ fn an_ended_ledger_has_one_successor_whether_that_comes_from_its_store_or_its_ba
 }
 
 #[test]
+fn a_store_that_has_lost_a_segment_gets_no_successor_unless_that_is_accepted() {
+    let site = site_that_has_ended(&Traffic::new());
+    let _cluster = Region::new(&site, "cluster", site.next_ports());
+    let lost = files_in(&site.path("old/checkpoints/topics/records")).pop().unwrap();
+    fs::remove_file(&lost).unwrap();
+
+    let init = "init --config cluster.toml --from export";
+    site.refuses(init, lost.file_name().unwrap().to_str().unwrap());
+    assert!(!site.path("old/checkpoints/heir.json").exists());
+    assert_holds(&site.succeeds(&format!("{init} --accept-missing-results")), "Restored");
+}
+
+#[test]
 fn a_succession_that_is_killed_at_any_point_can_be_repeated() {
     let traffic = Traffic::new();
     let site = site_that_has_ended(&traffic);

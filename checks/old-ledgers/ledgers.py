@@ -93,8 +93,8 @@ class Ledger:
         """Posts a vector under a key of its own, and returns the answer's text."""
         return self.request(f"streams/{vector['topic']}/events", vector["value"], f"vector-{number}")
 
-    def request(self, path: str, body: str | None = None, key: str | None = None) -> str:
-        """The text of the answer, for which it asks again while the ledger is overloaded or unavailable."""
+    def request(self, path: str, body: str | None = None, key: str | None = None, may_be_overloaded: bool = False) -> str:
+        """The text of the answer, for which it asks again while the ledger is unavailable."""
         headers = {"Idempotency-Key": key} if key else {}
         request = urllib.request.Request(f"http://{self.http}/v1/{path}", None if body is None else body.encode(), headers)
         deadline = time.monotonic() + PATIENCE_S
@@ -103,7 +103,8 @@ class Ledger:
                 with urllib.request.urlopen(request, timeout=PATIENCE_S) as answer:
                     return str(answer.read().decode())
             except urllib.error.HTTPError as error:
-                assert error.code in (429, 503, 504) and time.monotonic() < deadline, error.read()
+                is_passing = error.code in (503, 504) or error.code == 429 and may_be_overloaded
+                assert is_passing and time.monotonic() < deadline, error.read()
                 time.sleep(0.2)
 
     def is_posted(self, number: int) -> bool:

@@ -62,7 +62,7 @@ def post_random(ledger: Ledger, number: int) -> str:
 def read_wide_rows(ledger: Ledger) -> int:
     """Returns the epoch that answered."""
     wanted = [{"table": "lines", "key": [WIDE_PARENT, number]} for number in range(WIDE_ROWS)]
-    return int(json.loads(ledger.request("reads", json.dumps({"rows": wanted})))["epoch"])
+    return int(json.loads(ledger.request("reads", json.dumps({"rows": wanted}), may_be_overloaded=True))["epoch"])
 
 
 def echoes(ledger: Ledger) -> list[str]:

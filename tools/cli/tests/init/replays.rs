@@ -50,6 +50,7 @@ fn an_export_that_cannot_write_its_checkpoint_fails() {
 fn an_export_that_cannot_note_its_build_fails() {
     let (site, _log, node) = running_ledger();
     drop(node);
+    fs::remove_dir_all(site.path("old/copies/builds")).unwrap();
     fs::remove_dir_all(site.path("old/builds")).unwrap();
     std::os::unix::fs::symlink("nowhere/builds", site.path("old/builds")).unwrap();
     let export = Command::new(env!("CARGO_BIN_EXE_ledgerline"));

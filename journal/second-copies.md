@@ -62,3 +62,8 @@ two files to give up a backup.
 
 **The tests.** `no_lost_or_damaged_file_lets_a_second_ledger_answer` lists a real store and backup, and loses and damages a file of each
 kind. `checkpoint_store/copies.rs` covers rivals, and writes that fail halfway.
+
+**A write that failed halfway passed for done.** The copy is written first, and a reader takes it if it cannot put the original back,
+since it may have no right to write. So a writer's retry found its own copy, and reported no failure. An export whose store took no
+parts then waited for ever. A process now remembers the originals that it has failed to write, and reads of those fail until they are
+back. The two tests `an_export_that_cannot_…_fails` showed it.

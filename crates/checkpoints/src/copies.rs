@@ -73,7 +73,12 @@ impl Objects {
         };
         if self.copies == Copies::KeptAndPutBack {
             match self.impatient().put_back(path).await {
-                Ok(found) => return Ok(found),
+                Ok(found) => {
+                    self.half_written.lock().remove(path);
+                    return Ok(found);
+                }
+                // A writer that tries again must not take its own copy for a finished write.
+                Err(error) if self.half_written.lock().contains(path) => return Err(error),
                 // The reader may have no right to write.
                 Err(error) => tracing::debug!(%error, "cannot put a copy back"),
             }
@@ -87,7 +92,7 @@ impl Objects {
             return self.put_one(path, bytes).await;
         }
         self.put_one(&copy_of(path), bytes.clone()).await?;
-        self.put_one(path, bytes.clone()).await?;
+        self.note_original(path, self.put_one(path, bytes.clone()).await)?;
         // A rival may have written the two in another order.
         match self.get_one(&copy_of(path)).await? {
             Some(copy) if copy != bytes => self.renew_copy(path).await,
@@ -109,12 +114,21 @@ impl Objects {
             return self.settle(folder_of(path)).await.map(|()| found);
         }
         let first = self.create_one(&copy_of(path), bytes).await?;
-        let stored = self.create_one(path, first.clone()).await?;
+        let stored = self.note_original(path, self.create_one(path, first.clone()).await)?;
         if stored == first {
             return Ok(stored);
         }
         self.renew_copy(path).await?;
         Ok(self.get(path).await?.unwrap_or(stored))
+    }
+
+    /// Remembers whether the write of an original, which follows that of its copy, has failed.
+    fn note_original<T>(&self, path: &str, written: Result<T>) -> Result<T> {
+        match written {
+            Ok(_) => self.half_written.lock().remove(path),
+            Err(_) => self.half_written.lock().insert(path.into()),
+        };
+        written
     }
 
     /// Deletes those of these objects that are there.

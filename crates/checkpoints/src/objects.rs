@@ -133,6 +133,8 @@ pub(super) struct Objects {
     ranges: Arc<Semaphore>,
     pub patience: Patience,
     pub copies: Copies,
+    /// The paths of which this process has written the copy, and failed to write the original.
+    pub half_written: Arc<parking_lot::Mutex<BTreeSet<String>>>,
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
@@ -155,8 +157,17 @@ impl Objects {
             config.locations().map(Location::open).collect::<Result<_>>()?;
         let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
         let (patience, outbox, parcel, underlay) = Default::default();
-        let copies = Copies::default();
-        Ok(Self { locations, uploads, ranges, patience, copies, outbox, parcel, underlay })
+        Ok(Self {
+            locations,
+            uploads,
+            ranges,
+            patience,
+            copies: Copies::default(),
+            half_written: Arc::default(),
+            outbox,
+            parcel,
+            underlay,
+        })
     }
 
     pub fn with_copies(&self, copies: Copies) -> Self {

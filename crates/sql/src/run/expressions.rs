@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use super::operators::{integer, number};
 use super::{Frame, Interpreter, World, frame};
 use crate::Value;
-use crate::code::{Check, Conversion, Expr};
+use crate::code::{Binary, Check, Conversion, Expr};
 use crate::outcome::{Ran, Stop};
 use crate::value::MAX_VALUE_BYTES;
 
@@ -79,6 +79,14 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
             }
             Expr::Binary(operator, operands) => {
                 let left = self.value(&operands[0], frame)?;
+                // PostgreSQL does not evaluate the subscript of a NULL array.
+                match (operator, left) {
+                    (Binary::Element, Value::Null) => return Ok(left),
+                    (Binary::Element, Value::Unknown) => {
+                        return self.perhaps(&operands[1..], frame);
+                    }
+                    _ => {}
+                }
                 let right = self.value(&operands[1], frame)?;
                 match (left, right) {
                     (Value::Null, _) | (_, Value::Null) => Value::Null,

@@ -2,13 +2,16 @@
 //! conversion is explicit. A routine's variables are numbered within its frame. So is the row that
 //! a statement is looking at, so a column is just a field of a variable.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crate::Value;
 use crate::numeric::Rounding;
 use crate::pattern::Pattern;
 
+// A tag of its own is quicker to read than one that is packed into a field.
 #[derive(Clone, Debug)]
+#[repr(u8)]
 pub(crate) enum Expr {
     Constant(Value<'static>),
     Text(Box<str>),
@@ -169,6 +172,48 @@ pub(crate) struct Check {
     pub name: String,
     pub condition: Expr,
     pub frame_size: usize,
+    pub shortcut: Option<Shortcut>,
+}
+
+/// All that a domain's check asks of a value that is not NULL. Most are so simple, and they run on
+/// every member of every event.
+#[derive(Clone, Debug)]
+pub(crate) enum Shortcut {
+    Within(RangeInclusive<i64>),
+    Matches(Pattern),
+}
+
+impl Shortcut {
+    pub fn of(condition: &Expr) -> Option<Shortcut> {
+        match condition {
+            Expr::Unary(Unary::Matches(pattern), text) if matches!(**text, Expr::Variable(0)) => {
+                Some(Shortcut::Matches(pattern.clone()))
+            }
+            _ => Self::range(condition).map(Shortcut::Within),
+        }
+    }
+
+    fn range(condition: &Expr) -> Option<RangeInclusive<i64>> {
+        match (condition, &condition.operands()[..]) {
+            (Expr::Logic { stop_at: false, .. }, parts) => {
+                parts.iter().try_fold(i64::MIN..=i64::MAX, |all, part| {
+                    let part = Self::range(part)?;
+                    Some(*all.start().max(part.start())..=*all.end().min(part.end()))
+                })
+            }
+            (
+                Expr::Compare(comparison, _),
+                [Expr::Variable(0), Expr::Constant(Value::Int(bound))],
+            ) => match comparison {
+                Comparison::Less => Some(i64::MIN..=bound.checked_sub(1)?),
+                Comparison::AtMost => Some(i64::MIN..=*bound),
+                Comparison::Greater => Some(bound.checked_add(1)?..=i64::MAX),
+                Comparison::AtLeast => Some(*bound..=i64::MAX),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -188,6 +233,7 @@ pub(crate) struct Target {
 }
 
 #[derive(Clone, Debug)]
+#[repr(u8)]
 pub(crate) enum Statement {
     Assign(Target, Expr),
     If {

@@ -158,7 +158,7 @@ impl<'a> JsonReader<'a> {
         is_next
     }
 
-    #[inline]
+    #[inline(always)]
     fn value(&mut self, name: &str, ty: &'a Type, depth: usize) -> Parsed<'a, Value<'a>> {
         let value = match (&ty.kind, self.peek()) {
             (Kind::Text, Some(b'"')) => self.string()?.map(Value::Text),
@@ -174,6 +174,7 @@ impl<'a> JsonReader<'a> {
         Ok(value)
     }
 
+    #[inline(never)]
     fn rarer_value(
         &mut self,
         name: &str,
@@ -239,6 +240,21 @@ impl<'a> JsonReader<'a> {
 
     #[inline]
     fn integer(&mut self) -> Parsed<'a, Option<i64>> {
+        // Up to 18 plain digits cannot overflow.
+        let mut count = 0;
+        let mut value = 0_i64;
+        let rest = self.rest();
+        while let Some(digit @ b'0'..=b'9') = rest.get(count) {
+            value = value.wrapping_mul(10).wrapping_add(i64::from(digit & 15));
+            count += 1;
+        }
+        if (1..=18).contains(&count)
+            && rest[0] != b'0'
+            && matches!(rest.get(count), Some(b',' | b'}'))
+        {
+            self.at += count;
+            return Ok(Some(value));
+        }
         let digits = self.number()?;
         Ok(digits.parse().ok().filter(|_| digits != "-0"))
     }
@@ -268,7 +284,7 @@ impl<'a> JsonReader<'a> {
     }
 
     /// `None` for a string that is valid JSON but no `text`: it has U+0000 or an unpaired surrogate.
-    #[inline]
+    #[inline(always)]
     fn string(&mut self) -> Parsed<'a, Option<&'a str>> {
         self.expect(b'"')?;
         let start = self.at;
@@ -282,6 +298,18 @@ impl<'a> JsonReader<'a> {
     #[inline]
     fn skip_plain_characters(&mut self) {
         let is_plain = |byte: &&u8| **byte >= b' ' && **byte != b'"' && **byte != b'\\';
+        while let Some(chunk) = self.rest().first_chunk::<8>() {
+            // The lowest set bit is in the first byte that is a control character, `"` or `\`.
+            let word = u64::from_le_bytes(*chunk);
+            let each = |byte: u8| u64::from_le_bytes([byte; 8]);
+            let below = |word: u64, limit: u8| word.wrapping_sub(each(limit)) & !word & each(0x80);
+            let special =
+                below(word, b' ') | below(word ^ each(b'"'), 1) | below(word ^ each(b'\\'), 1);
+            self.at += special.trailing_zeros() as usize / 8;
+            if special != 0 {
+                return;
+            }
+        }
         self.at += self.rest().iter().take_while(is_plain).count();
     }
 

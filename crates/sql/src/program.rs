@@ -99,16 +99,18 @@ impl Stream {
         arena: &'a Arena,
     ) -> Result<Arguments<'a>, Refusal<'a>> {
         let values = json::read_event(json, &self.inputs, arena)?;
-        if !self.assertions.is_empty() {
-            let mut frame = run::frame(self.assertions[self.assertions.len() - 1].frame_size);
-            self.bind(values, &mut frame);
-            for assertion in &self.assertions {
-                if !matches!(
-                    run::evaluate(&assertion.condition, &mut frame, arena),
-                    Ok(Value::Bool(true))
-                ) {
-                    return Err(Refusal::malformed(&*assertion.name));
-                }
+        if let Some(last) = self.assertions.last() {
+            let broken = run::with_frame(last.frame_size, |frame| {
+                self.bind(values, frame);
+                self.assertions.iter().find(|assertion| {
+                    !matches!(
+                        run::evaluate(&assertion.condition, frame, arena),
+                        Ok(Value::Bool(true))
+                    )
+                })
+            });
+            if let Some(assertion) = broken {
+                return Err(Refusal::malformed(&*assertion.name));
             }
         }
         Ok(Arguments { values, is_scheduled: false })
@@ -124,10 +126,11 @@ impl Stream {
     ) {
         arena.begin_step();
         declared.clear();
-        let mut frame = run::frame(self.procedure.frame_size);
-        self.bind(event.values, &mut frame);
-        if Declarer::run(program, &self.procedure, &mut frame, event.is_scheduled, arena, declared)
-        {
+        let is_complete = run::with_frame(self.procedure.frame_size, |frame| {
+            self.bind(event.values, frame);
+            Declarer::run(program, &self.procedure, frame, event.is_scheduled, arena, declared)
+        });
+        if is_complete {
             return;
         }
         // It passed a limit, perhaps on a path that the rows will rule out.
@@ -154,25 +157,26 @@ impl Stream {
         rows: &mut impl Rows<'a>,
     ) -> Result<Verdict<'a>, Refusal<'a>> {
         arena.begin_step();
-        let mut frame = run::frame(self.procedure.frame_size);
-        self.bind(event.values, &mut frame);
-        Applier::run(
-            program,
-            &self.procedure,
-            &mut frame,
-            event.is_scheduled,
-            arena,
-            declared,
-            rows,
-        )?;
-        if let Some(Value::Text(reason)) = self.reason_parameter.map(|reason| frame[reason]) {
-            return Ok(Verdict::Rejected(reason));
-        }
-        let outputs = arena.nulls(self.outputs.len())?;
-        for (output, &parameter) in outputs.iter_mut().zip(&self.output_parameters) {
-            *output = frame[parameter];
-        }
-        Ok(Verdict::Applied(outputs))
+        run::with_frame(self.procedure.frame_size, |frame| {
+            self.bind(event.values, frame);
+            Applier::run(
+                program,
+                &self.procedure,
+                frame,
+                event.is_scheduled,
+                arena,
+                declared,
+                rows,
+            )?;
+            if let Some(Value::Text(reason)) = self.reason_parameter.map(|reason| frame[reason]) {
+                return Ok(Verdict::Rejected(reason));
+            }
+            let outputs = arena.nulls(self.outputs.len())?;
+            for (output, &parameter) in outputs.iter_mut().zip(&self.output_parameters) {
+                *output = frame[parameter];
+            }
+            Ok(Verdict::Applied(outputs))
+        })
     }
 
     /// Appends an applied event's outputs as a JSON object.

@@ -125,7 +125,12 @@ impl Translator<'_> {
         {
             refuse!(Unsupported, "use only the procedure's inputs in an ASSERT");
         }
-        self.assertions.push(Check { name: detail, condition, frame_size: self.frame_size });
+        self.assertions.push(Check {
+            name: detail,
+            shortcut: None,
+            condition,
+            frame_size: self.frame_size,
+        });
         Ok(())
     }
 

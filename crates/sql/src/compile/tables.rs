@@ -10,7 +10,7 @@ use super::conversions::Coercion;
 use super::names::generated;
 use super::scope::{Place, Translator};
 use super::syntax::{nodes, present, relation_name, unqualified, words};
-use crate::code::{Check, Expr};
+use crate::code::{Check, Expr, Shortcut};
 use crate::diagnostic::{Compiled, mistake, refuse};
 use crate::value::MAX_COLUMNS;
 use crate::{Column, Composite, Domain, IndexSchema, Kind, TableSchema, Type};
@@ -387,7 +387,13 @@ impl Translator<'_> {
         if condition.reads_time() {
             refuse!(Unsupported, "keep now() out of a CHECK");
         }
-        Ok(Check { name: constraint.conname.clone(), condition, frame_size: self.frame_size })
+        let shortcut = Shortcut::of(&condition);
+        Ok(Check {
+            name: constraint.conname.clone(),
+            shortcut,
+            condition,
+            frame_size: self.frame_size,
+        })
     }
 
     /// A `DEFAULT`. Its domain is checked when it is used.

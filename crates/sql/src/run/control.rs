@@ -6,7 +6,8 @@
 
 use smallvec::SmallVec;
 
-use super::{Frame, Interpreter, MAX_CALLS, MAX_ITERATIONS, World, frame};
+use super::conditions::Truth;
+use super::{Frame, Interpreter, MAX_CALLS, MAX_ITERATIONS, World, with_frame};
 use crate::Value;
 use crate::code::{Expr, Loop, Routine, Sequence, Statement, Target};
 use crate::outcome::{Ran, Stop};
@@ -65,12 +66,13 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
         caller: &mut Frame<'a>,
         finish: impl FnOnce(&mut Self, &Frame<'a>, &mut Frame<'a>) -> Ran<'a, ()>,
     ) -> Ran<'a, ()> {
-        let mut callee = frame(routine.frame_size);
-        for (parameter, argument) in callee.iter_mut().zip(arguments) {
-            *parameter = self.value(argument, caller)?;
-        }
-        self.enter(routine, &mut callee)?;
-        finish(self, &callee, caller)
+        with_frame(routine.frame_size, |callee| {
+            for (parameter, argument) in callee.iter_mut().zip(arguments) {
+                self.evaluate_into(parameter, argument, caller)?;
+            }
+            self.enter(routine, callee)?;
+            finish(self, callee, caller)
+        })
     }
 
     pub(super) fn call_function(
@@ -120,9 +122,9 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
             match statement {
                 Statement::Assign(target, expr) => self.assign(*target, expr, frame)?,
                 Statement::If { condition, arms, assigned } => {
-                    flow = match self.value(condition, frame)? {
-                        Value::Bool(true) => self.block(&arms[0], frame, found)?,
-                        Value::Unknown if W::DECLARES => self.both(arms, assigned, frame, found)?,
+                    flow = match self.truth(condition, frame)? {
+                        Truth::True => self.block(&arms[0], frame, found)?,
+                        Truth::Unknown if W::DECLARES => self.both(arms, assigned, frame, found)?,
                         _ if arms[1].is_empty() => Flow::Next,
                         _ => self.block(&arms[1], frame, found)?,
                     };

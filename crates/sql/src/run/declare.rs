@@ -1,9 +1,10 @@
 //! Statements on tables while rows are unknown: each notes what it could touch.
 
+use super::conditions::Truth;
 use super::{Frame, Interpreter, World, as_stored, project};
 use crate::code::{Access, Expr, Insert, OnConflict, Query, Routine, Statement};
 use crate::outcome::Ran;
-use crate::{Arena, Declared, Program, Row, Scope, Value};
+use crate::{Arena, Declared, Kind, Program, Row, Scope, Value};
 
 pub(crate) struct Declarer<'a, 'd> {
     program: &'a Program,
@@ -68,7 +69,7 @@ impl<'a> Interpreter<'a, Declarer<'a, '_>> {
     /// Returns whether the query can find anything.
     fn query(&mut self, query: &'a Query, writes: bool, frame: &mut Frame<'a>) -> bool {
         for gate in &query.gates {
-            if !matches!(self.value(gate, frame), Ok(Value::Bool(true) | Value::Unknown)) {
+            if !matches!(self.truth(gate, frame), Ok(Truth::True | Truth::Unknown)) {
                 return false;
             }
         }
@@ -126,7 +127,14 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
         };
         let key = self.values(&query.key, frame)?;
         for (value, &column) in key.iter_mut().zip(columns) {
-            match as_stored(*value, &schema.row.fields[column].ty, self.arena) {
+            let ty = &schema.row.fields[column].ty;
+            if matches!(
+                (&*value, &ty.kind),
+                (Value::Int(_), Kind::Bigint) | (Value::Text(_) | Value::Unknown, _)
+            ) {
+                continue;
+            }
+            match as_stored(*value, ty, self.arena) {
                 Some(stored) => *value = stored,
                 None => return Ok(None),
             }

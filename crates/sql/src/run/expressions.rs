@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 
+use super::conditions::{Truth, leaf};
 use super::operators::{integer, number};
-use super::{Frame, Interpreter, World, frame};
+use super::{Frame, Interpreter, World, with_frame};
 use crate::Value;
-use crate::code::{Binary, Check, Conversion, Expr};
+use crate::code::{Binary, Check, Conversion, Expr, Shortcut};
 use crate::outcome::{Ran, Stop};
 use crate::value::MAX_VALUE_BYTES;
 
@@ -34,9 +35,24 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
         }
     }
 
+    /// Copies a leaf straight to its place.
+    #[inline(always)]
+    pub(super) fn evaluate_into(
+        &mut self,
+        place: &mut Value<'a>,
+        expr: &'a Expr,
+        frame: &mut Frame<'a>,
+    ) -> Ran<'a, ()> {
+        match leaf(expr, frame) {
+            Some(value) => *place = *value,
+            None => *place = self.value(expr, frame)?,
+        }
+        Ok(())
+    }
+
     #[inline]
     pub(super) fn is_true(&mut self, condition: &'a Expr, frame: &mut Frame<'a>) -> Ran<'a, bool> {
-        Ok(matches!(self.value(condition, frame)?, Value::Bool(true)))
+        Ok(self.truth(condition, frame)? == Truth::True)
     }
 
     #[inline]
@@ -47,7 +63,7 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     ) -> Ran<'a, &'a mut [Value<'a>]> {
         let values = self.arena.nulls(exprs.len())?;
         for (value, expr) in values.iter_mut().zip(exprs) {
-            *value = self.value(expr, frame)?;
+            self.evaluate_into(value, expr, frame)?;
         }
         Ok(values)
     }
@@ -68,14 +84,8 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     fn compute(&mut self, expr: &'a Expr, frame: &mut Frame<'a>) -> Ran<'a, Value<'a>> {
         let is_unknown = |value: &Value| W::DECLARES && value.is_unknown();
         Ok(match expr {
-            Expr::Compare(comparison, operands) => {
-                let left = self.value(&operands[0], frame)?;
-                let right = self.value(&operands[1], frame)?;
-                match left.compare(&right) {
-                    Some(order) => Value::Bool(comparison.holds(order)),
-                    None if left.is_null() || right.is_null() => Value::Null,
-                    None => Value::Unknown,
-                }
+            Expr::Compare(..) | Expr::Logic { .. } | Expr::IsNull { .. } => {
+                self.truth(expr, frame)?.value()
             }
             Expr::Binary(operator, operands) => {
                 let left = self.value(&operands[0], frame)?;
@@ -98,32 +108,12 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
                 absent @ (Value::Null | Value::Unknown) => absent,
                 operand => operator.apply(operand, self.arena)?,
             },
-            Expr::Logic { stop_at, operands } => {
-                let mut result = Value::Bool(!stop_at);
-                for operand in operands {
-                    match self.value(operand, frame) {
-                        Ok(Value::Bool(value)) if value == *stop_at => {
-                            return Ok(Value::Bool(value));
-                        }
-                        Ok(Value::Bool(_)) => {}
-                        _ if is_unknown(&result) => {}
-                        other => result = other?,
-                    }
-                }
-                result
-            }
-            Expr::IsNull { negated, operand } => match self.value(operand, frame)? {
-                Value::Unknown => Value::Unknown,
-                Value::Row(row) if row.iter().any(is_unknown) => Value::Unknown,
-                Value::Row(row) => Value::Bool(row.iter().all(|field| field.is_null() != *negated)),
-                value => Value::Bool(value.is_null() != *negated),
-            },
             Expr::Case { arms, otherwise, has_query } => {
                 for (position, [condition, result]) in arms.iter().enumerate() {
-                    match self.value(condition, frame)? {
-                        Value::Bool(true) => return self.value(result, frame),
-                        Value::Unknown if !has_query => return Ok(Value::Unknown),
-                        Value::Unknown => {
+                    match self.truth(condition, frame)? {
+                        Truth::True => return self.value(result, frame),
+                        Truth::Unknown if !has_query => return Ok(Value::Unknown),
+                        Truth::Unknown => {
                             let rest = arms[position..].iter().flatten().skip(1);
                             return self.perhaps(rest.chain([&**otherwise]), frame);
                         }
@@ -252,12 +242,12 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     #[inline]
     pub(super) fn check(&mut self, checks: &'a [Check], value: Value<'a>) -> Ran<'a, ()> {
         for check in checks {
-            let verdict = if check.frame_size == 1 {
-                self.value(&check.condition, &mut [value])?
-            } else {
-                self.check_in_larger_frame(check, value)?
+            let holds = match (&check.shortcut, value) {
+                (Some(Shortcut::Within(range)), Value::Int(integer)) => range.contains(&integer),
+                (Some(Shortcut::Matches(pattern)), Value::Text(text)) => pattern.matches(text),
+                _ => self.holds(check, value)?,
             };
-            if matches!(verdict, Value::Bool(false)) {
+            if !holds {
                 return Err(Stop(&check.name));
             }
         }
@@ -265,9 +255,10 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     }
 
     #[inline(never)]
-    fn check_in_larger_frame(&mut self, check: &'a Check, value: Value<'a>) -> Ran<'a, Value<'a>> {
-        let mut frame = frame(check.frame_size);
-        frame[0] = value;
-        self.value(&check.condition, &mut frame)
+    fn holds(&mut self, check: &'a Check, value: Value<'a>) -> Ran<'a, bool> {
+        with_frame(check.frame_size, |frame| {
+            frame[0] = value;
+            Ok(self.truth(&check.condition, frame)? != Truth::False)
+        })
     }
 }

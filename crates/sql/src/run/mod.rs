@@ -2,12 +2,11 @@
 //! ([`Applier`]), with rows unknown ([`Declarer`]), and with no tables at all.
 
 mod apply;
+mod conditions;
 mod control;
 mod declare;
 mod expressions;
 mod operators;
-
-use smallvec::SmallVec;
 
 pub(crate) use self::apply::Applier;
 pub(crate) use self::declare::Declarer;
@@ -22,14 +21,22 @@ const MAX_CALLS: u32 = 1_000_000;
 
 type Frame<'a> = [Value<'a>];
 
-#[inline]
-pub(crate) fn frame<'a>(size: usize) -> SmallVec<[Value<'a>; 32]> {
-    const NULLS: [Value; 32] = [Value::Null; 32];
-    if size <= NULLS.len() {
-        SmallVec::from_buf_and_len(NULLS, size)
+/// Lends out a frame of NULLs, which for most routines is on the stack.
+#[inline(always)]
+pub(crate) fn with_frame<'a, T>(size: usize, work: impl FnOnce(&mut Frame<'a>) -> T) -> T {
+    let mut small;
+    let mut medium;
+    let mut large;
+    work(if size <= 12 {
+        small = [Value::Null; 12];
+        &mut small
+    } else if size <= 32 {
+        medium = [Value::Null; 32];
+        &mut medium
     } else {
-        SmallVec::from_elem(Value::Null, size)
-    }
+        large = vec![Value::Null; size];
+        &mut large
+    })
 }
 
 /// What tables and the clock are to a running routine.
@@ -124,10 +131,9 @@ pub(crate) fn check<'a>(checks: &'a [Check], value: Value<'a>, arena: &'a Arena)
 }
 
 /// The value of a column that equals this one, if the column can hold any.
-#[inline]
 fn as_stored<'a>(value: Value<'a>, ty: &Type, arena: &'a Arena) -> Option<Value<'a>> {
     let stored = match (value, &ty.kind) {
-        (Value::Int(_), Kind::Bigint) | (Value::Text(_) | Value::Unknown, _) => return Some(value),
+        (Value::Int(integer), Kind::Integer) => return operators::integer(Some(integer)).ok(),
         (Value::Null, _) => return None,
         (_, Kind::Integer) => operators::integer(Numeric::of(&value)?.integer().ok()),
         (_, Kind::Bigint) => Numeric::of(&value)?.integer().map(Value::Int),

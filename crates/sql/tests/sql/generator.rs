@@ -75,7 +75,7 @@ const GRAMMAR: &[(&str, usize, &[&str])] = &[
 ];
 
 const APPLICATION: &str = "
-CREATE DOMAIN tally AS bigint CHECK (VALUE > -5) CHECK (VALUE != 4);
+CREATE DOMAIN tally AS bigint CHECK (VALUE > -5) CHECK (VALUE BETWEEN -7 AND 5000000000 AND VALUE < 4999999999) CHECK (VALUE != 4);
 CREATE DOMAIN cents AS numeric(16,2) CHECK (VALUE > -1000);
 CREATE TYPE pair AS (n integer, m cents);
 CREATE TABLE a (k integer PRIMARY KEY, i integer <rule>, b tally, n numeric<size> DEFAULT 1.005, t text UNIQUE,

@@ -1,5 +1,5 @@
 //! Prints what Tallyway's payments cost in each step, on one thread and without the engine:
-//! `cargo run --release -p ledgerline-sql --example speed`. Rows arrive already decoded.
+//! `cargo run --release --example speed [ROUNDS]`. Rows arrive already decoded.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -7,7 +7,6 @@ use std::time::Instant;
 use ledgerline_sql::{Arena, Declared, Row, Rows, Scan, Slot, Value, Verdict, compile};
 
 const BATCH: usize = 200;
-const ROUNDS: usize = 2000;
 
 /// The rows of an event's declared keys, which are all that Tallyway uses.
 struct Fetched<'a>([Option<Row<'a>>; 6]);
@@ -82,13 +81,14 @@ fn fetch<'a>(declared: &Declared<'a>, arena: &'a Arena) -> Fetched<'a> {
 }
 
 fn main() {
+    let rounds = std::env::args().nth(1).map_or(2000, |rounds| rounds.parse().unwrap());
     let program = &compile(include_str!("../tests/sql/applications/tallyway.sql")).unwrap();
     let stream = &program.streams[1];
     let payments: Vec<_> = (0..BATCH).map(payment).collect();
     let mut arena = Arena::default();
     let mut result = Vec::new();
     let mut samples = [const { Vec::new() }; 3];
-    for _ in 0..ROUNDS {
+    for _ in 0..rounds {
         arena.reset();
         let arena = &arena;
         let mut timed = |step: usize, work: &mut dyn FnMut()| {
@@ -131,7 +131,7 @@ fn main() {
         samples.sort_unstable();
         println!(
             "{step}: {} ns an event in the median batch, {} ns in the best",
-            samples[ROUNDS / 2],
+            samples[rounds / 2],
             samples[0]
         );
     }

@@ -19,8 +19,6 @@ pub(crate) enum Expr {
     Variable(usize),
     /// A field of a variable.
     Member(usize, usize),
-    /// PostgreSQL fails with this condition when it plans the expression.
-    Fail(&'static str),
     Now,
     IsScheduled,
     /// NULL if the operand is.

@@ -206,9 +206,8 @@ impl Translator<'_> {
 
     /// The statement, or its failure if one of its constants fails.
     fn planned(&mut self, statement: Statement) -> Statement {
-        self.failure
-            .take()
-            .map_or(statement, |reason| Statement::Raise { reason: reason.into(), detail: None })
+        let Some(failure) = self.failure.take() else { return statement };
+        Statement::Assign(whole(self.temporary()), failure)
     }
 
     fn written_target(&mut self, tokens: &mut Tokens) -> Compiled<(Target, Type)> {

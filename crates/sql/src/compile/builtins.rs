@@ -30,6 +30,7 @@ impl Translator<'_> {
                 "use count, sum, min and max only plainly, and as all of a SELECT's list"
             );
         }
+        self.reads_context |= matches!(path[..], ["now"] | ["ledgerline", "is_scheduled"]);
         match (&path[..], call.args.len()) {
             (["now"] | ["ledgerline", "is_scheduled"], 0) if self.place == Place::Check => {
                 refuse!(Unsupported, "keep {}() out of a CHECK or an ASSERT", path.join("."))

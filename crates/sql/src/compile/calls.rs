@@ -13,6 +13,9 @@ use crate::Kind;
 use crate::code::{Expr, Statement, Target};
 use crate::diagnostic::{Compiled, mistake, refuse};
 
+/// Each is run while compiling, and may take as long as an event.
+const MAX_FOLDED_CALLS: usize = 200;
+
 /// The argument of each parameter, by position or by name.
 pub(super) fn arguments_by_name<'n>(
     call: &'n pg::FuncCall,
@@ -68,6 +71,7 @@ impl<'c> Translator<'c> {
             );
         }
         self.reach(callee.depth + 2)?;
+        self.reads_context |= callee.reads_context;
         self.reads_time |= callee.routine.reads_time;
         for (&table, &writes) in &callee.tables {
             *self.tables.entry(table).or_default() |= writes;
@@ -102,7 +106,20 @@ impl<'c> Translator<'c> {
             refuse!(WrongType, "use CALL, as {name} is a procedure")
         };
         let (arguments, _) = self.arguments(callee, call)?;
-        Ok(Typed::new(Expr::Call(callee.routine.clone(), arguments), result.clone()))
+        let is_constant =
+            callee.is_immutable && !callee.reads_context && arguments.iter().all(Expr::is_constant);
+        let call = Expr::Call(callee.routine.clone(), arguments);
+        if !is_constant {
+            return Ok(Typed::new(call, result.clone()));
+        }
+        let folded = &self.catalog.folded_calls;
+        if folded.replace(folded.get() + 1) == MAX_FOLDED_CALLS {
+            refuse!(
+                Unsupported,
+                "call IMMUTABLE functions of constants at most {MAX_FOLDED_CALLS} times in a file"
+            );
+        }
+        Ok(Typed::new(self.evaluated(call), result.clone()))
     }
 
     pub fn procedure_call(&mut self, call: &pg::FuncCall, line: usize) -> Compiled<Statement> {

@@ -8,7 +8,6 @@ use super::scope::{Translator, Typed};
 use crate::code::{Conversion, Expr};
 use crate::diagnostic::{Compiled, mistake, refuse};
 use crate::numeric::{Numeric, Rounding};
-use crate::outcome::Stop;
 use crate::value::YEARS;
 use crate::{Arena, Kind, Type, Value, json, run};
 
@@ -183,11 +182,8 @@ impl Translator<'_> {
         let folded = match run::evaluate(&expr, &mut [], &arena) {
             Ok(Value::Text(text)) if text.len() > 1000 => None,
             Ok(value) => Expr::of_scalar(value),
-            Err(stop) => {
-                let planned = [Stop::OUT_OF_RANGE, Stop::DIVISION_BY_ZERO]
-                    .into_iter()
-                    .find(|known| *known == stop);
-                self.failure = self.failure.or(planned.map(|stop| stop.0));
+            Err(_) => {
+                self.failure.get_or_insert_with(|| expr.clone());
                 None
             }
         };
@@ -197,7 +193,7 @@ impl Translator<'_> {
     /// An expression that PL/pgSQL evaluates by itself, outside any query.
     pub fn standalone(&mut self, node: &Node, to: &Type, coercion: Coercion) -> Compiled<Expr> {
         let expr = self.coerced(node, to, coercion)?;
-        Ok(self.failure.take().map_or(expr, Expr::Fail))
+        Ok(self.failure.take().unwrap_or(expr))
     }
 
     pub fn coerced(&mut self, node: &Node, to: &Type, coercion: Coercion) -> Compiled<Expr> {

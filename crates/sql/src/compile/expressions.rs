@@ -62,7 +62,7 @@ impl Translator<'_> {
         is_dead: bool,
         translate: impl FnOnce(&mut Self) -> Compiled<T>,
     ) -> Compiled<T> {
-        let failure = self.failure;
+        let failure = self.failure.clone();
         let translated = translate(self);
         if is_dead {
             self.failure = failure;

@@ -16,6 +16,7 @@ mod syntax;
 mod tables;
 mod writes;
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 
 use pg_query::NodeEnum;
@@ -58,6 +59,7 @@ struct Catalog {
     check_depth: usize,
     /// The line of each table.
     table_lines: Vec<usize>,
+    folded_calls: Cell<usize>,
     timers: Vec<TimerUse>,
 }
 

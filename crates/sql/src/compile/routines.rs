@@ -29,14 +29,16 @@ pub(super) struct Signature {
     pub parameters: Vec<Parameter>,
     /// A function's type.
     pub result: Option<Type>,
+    pub is_immutable: bool,
+    pub reads_context: bool,
     pub depth: usize,
     pub tables: BTreeMap<usize, bool>,
     pub assertions: Vec<Check>,
     pub first_assertion_line: Option<usize>,
 }
 
-/// The text after `AS`.
-fn source(written: &pg::CreateFunctionStmt) -> Compiled<&str> {
+/// The text after `AS`, and whether it is `IMMUTABLE`.
+fn source(written: &pg::CreateFunctionStmt) -> Compiled<(&str, bool)> {
     let mut options = Vec::new();
     let mut body = None;
     for option in nodes!(written.options, DefElem)? {
@@ -55,7 +57,7 @@ fn source(written: &pg::CreateFunctionStmt) -> Compiled<&str> {
         _ => false,
     };
     match body {
-        Some(body) if is_supported && !written.replace => Ok(body),
+        Some(body) if is_supported && !written.replace => Ok((body, options.len() == 2)),
         _ => refuse!(
             Unsupported,
             "write LANGUAGE plpgsql AS $$…$$, without OR REPLACE or any option but a function's IMMUTABLE"
@@ -125,7 +127,7 @@ impl Catalog {
                 "choose another name than {name}, which this file or PostgreSQL has given a routine"
             );
         }
-        let body = source(written)?;
+        let (body, is_immutable) = source(written)?;
         let parameters = self.parameters(written)?;
         let mut translator = Translator::new(
             self,
@@ -158,6 +160,7 @@ impl Catalog {
         let Translator {
             frame_size,
             reads_time,
+            reads_context,
             result,
             deepest,
             tables,
@@ -172,6 +175,8 @@ impl Catalog {
             routine,
             parameters,
             result,
+            is_immutable,
+            reads_context,
             depth: deepest,
             tables,
             assertions,

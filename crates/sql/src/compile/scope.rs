@@ -66,8 +66,10 @@ pub(super) struct Translator<'c> {
     pub deepest: usize,
     pub loops: usize,
     pub is_in_query: bool,
-    /// The first error of a constant expression in the statement. PostgreSQL meets it in planning.
-    pub failure: Option<&'static str>,
+    /// The statement's first constant expression that fails. PostgreSQL meets it in planning.
+    pub failure: Option<Expr>,
+    /// Whether its value can depend on the event other than through its parameters.
+    pub reads_context: bool,
     pub columns_read: BTreeSet<usize>,
     pub reads_time: bool,
     /// The tables that it touches, and whether it writes each.
@@ -94,6 +96,7 @@ impl<'c> Translator<'c> {
             loops: 0,
             is_in_query: false,
             failure: None,
+            reads_context: false,
             columns_read: BTreeSet::new(),
             reads_time: false,
             tables: BTreeMap::new(),

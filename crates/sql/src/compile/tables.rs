@@ -404,18 +404,16 @@ impl Translator<'_> {
         allows_now: bool,
     ) -> Compiled<Expr> {
         let mut translator = Translator::new(catalog, Place::Function);
-        let expr = translator.standalone(node, ty, Coercion::Column)?;
+        let expr = translator.coerced(node, ty, Coercion::Column)?;
         let varies = |expr: &Expr| {
-            matches!(
-                expr,
-                Expr::Call(..) | Expr::Let(..) | Expr::Now | Expr::IsScheduled | Expr::Fail(_)
-            )
+            matches!(expr, Expr::Call(..) | Expr::Let(..) | Expr::Now | Expr::IsScheduled)
         };
         let mut inner = &expr;
         while let Expr::Convert(_, operand) = inner {
             inner = operand;
         }
-        if expr.any(&varies) && !(allows_now && matches!(inner, Expr::Now)) {
+        let is_now = allows_now && matches!(inner, Expr::Now);
+        if translator.failure.is_some() || (expr.any(&varies) && !is_now) {
             refuse!(
                 Unsupported,
                 "make the DEFAULT a constant that fits its type, or for a column now()"

@@ -140,7 +140,6 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     fn compute_rarer(&mut self, expr: &'a Expr, frame: &mut Frame<'a>) -> Ran<'a, Value<'a>> {
         Ok(match expr {
             Expr::LongNumeric(bytes, scale) => Value::LongNumeric(bytes, *scale),
-            Expr::Fail(reason) => return Err(Stop(reason)),
             Expr::Now => self.world.now(),
             Expr::IsScheduled => Value::Bool(self.is_scheduled),
             Expr::Exists(query) => W::exists(self, query, frame)?,

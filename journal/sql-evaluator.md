@@ -23,6 +23,20 @@ and the store of ids behind `once_per_id`. The crate only describes that window,
 Seeded random programs run in both, and every result and table is compared. They found:
 
 - `ROW(a, b)::t IS NOT NULL` is planned field by field, so a later field's domain may never be checked. We now do the same.
+- The subscript of a NULL array is not evaluated, and an `IMMUTABLE` function of constants is run in planning, where it
+  can fail although no row matches. We now do both. Each showed in about one program in a thousand.
 - `WHERE integer_key = numeric_expression` uses no index, so PostgreSQL evaluates the expression only if the table has
   some row. No evaluator that reads only declared keys can copy that. The generator's keys therefore cannot fail.
 - A loop from -2^31 is `too_large` here, and kept PostgreSQL busy for minutes. The generator's loops are now short.
+
+## Speed
+
+`examples/speed.rs` times Tallyway's payments, with rows already decoded. The budget for 70% of the Rust version's rate
+is 450 ns to parse and declare, and 650 ns to apply and answer. **It is not met.** On a 32-core VM with a load average
+of 60 to 80, the medians were about 330 ns to parse, 590 to declare and 1,090 to apply and answer. Neither a quiet
+machine nor the Rust version was timed beside it, so the load's share of that is unknown.
+
+Testing conditions without copying their operands, checking simple domains without the interpreter, and reading JSON a
+word at a time together halved parsing, and took a quarter off the other steps. That was at `opt-level = 1`, and they
+were not measured apart. The profile is now flat. Not yet tried: inlining calls and folding their constant arguments,
+leaving out of declaration whatever cannot affect a key, binding slots to statements, and closures in place of trees.

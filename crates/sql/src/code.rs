@@ -91,15 +91,14 @@ impl Expr {
         test(self) || self.operands().iter().any(|operand| operand.any(test))
     }
 
-    pub fn reads(&self, variable: usize) -> bool {
-        self.any(&|expr| matches!(expr, Expr::Variable(read) | Expr::Member(read, _) if *read == variable))
+    /// Its size, in nodes.
+    pub fn weight(&self) -> usize {
+        let own = if let Expr::Text(text) = self { text.len() / 64 } else { 0 };
+        1 + own + self.operands().into_iter().map(Expr::weight).sum::<usize>()
     }
 
-    pub fn reads_time(&self) -> bool {
-        self.any(&|expr| match expr {
-            Expr::Call(function, _) => function.reads_time,
-            _ => matches!(expr, Expr::Now),
-        })
+    pub fn reads(&self, variable: usize) -> bool {
+        self.any(&|expr| matches!(expr, Expr::Variable(read) | Expr::Member(read, _) if *read == variable))
     }
 }
 

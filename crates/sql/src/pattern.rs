@@ -64,7 +64,7 @@ impl Pattern {
             let most = most.unwrap_or(usize::MAX);
             return Some(Pattern::Run { allowed: Box::new(allowed), least, most });
         }
-        RegexBuilder::new(&source).size_limit(1 << 20).build().ok().map(Pattern::General)
+        RegexBuilder::new(&source).size_limit(1 << 18).build().ok().map(Pattern::General)
     }
 
     fn class(rest: &mut &str) -> Option<[bool; 256]> {

@@ -111,6 +111,7 @@ impl Translator<'_> {
         };
         tokens.expect(";")?;
         let free_slot = self.free_slot;
+        let read_context = std::mem::take(&mut self.reads_context);
         let condition =
             self.standalone(&written.expression("")?, &Kind::Boolean.into(), Coercion::Implicit)?;
         self.free_slot = free_slot;
@@ -120,8 +121,8 @@ impl Translator<'_> {
             .filter(|variable| !is_input(variable))
             .chain(&self.variables[outer..]);
         if others.any(|variable| condition.reads(variable.slot))
-            || condition.reads_time()
-            || condition.any(&|expr| matches!(expr, Expr::Exists(_) | Expr::IsScheduled))
+            || std::mem::replace(&mut self.reads_context, read_context)
+            || condition.any(&|expr| matches!(expr, Expr::Exists(_)))
         {
             refuse!(Unsupported, "use only the procedure's inputs in an ASSERT");
         }

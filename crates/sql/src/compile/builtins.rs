@@ -4,7 +4,7 @@ use pg_query::protobuf as pg;
 
 use super::conversions::{Coercion, common_type};
 use super::names::is_built_in_routine;
-use super::scope::{Place, Translator, Typed};
+use super::scope::{Translator, Typed};
 use super::syntax::words;
 use crate::code::{Binary, Expr, Unary, Width};
 use crate::diagnostic::{Compiled, refuse};
@@ -32,9 +32,6 @@ impl Translator<'_> {
         }
         self.reads_context |= matches!(path[..], ["now"] | ["ledgerline", "is_scheduled"]);
         match (&path[..], call.args.len()) {
-            (["now"] | ["ledgerline", "is_scheduled"], 0) if self.place == Place::Check => {
-                refuse!(Unsupported, "keep {}() out of a CHECK or an ASSERT", path.join("."))
-            }
             (["now"], 0) => {
                 self.reads_time = true;
                 Ok(Typed::new(Expr::Now, Kind::Time))

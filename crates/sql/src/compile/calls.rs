@@ -13,8 +13,8 @@ use crate::Kind;
 use crate::code::{Expr, Statement, Target};
 use crate::diagnostic::{Compiled, mistake, refuse};
 
-/// Each is run while compiling, and may take as long as an event.
-const MAX_FOLDED_CALLS: usize = 200;
+/// A call that is run while compiling may take as long as an event.
+const FOLDING_WORK: usize = 20_000;
 
 /// The argument of each parameter, by position or by name.
 pub(super) fn arguments_by_name<'n>(
@@ -90,7 +90,7 @@ impl<'c> Translator<'c> {
         let arguments = callee.parameters.iter().zip(&written).map(|(parameter, &argument)| {
             let column = &parameter.column;
             match (argument, &column.default) {
-                (None, Some(default)) if !parameter.is_output => Ok(default.clone()),
+                (None, Some(default)) if !parameter.is_output => self.catalog.copy(default),
                 _ if !parameter.is_input => Ok(Expr::NULL),
                 _ => {
                     self.coerced(required(argument, &column.name)?, &column.ty, Coercion::Implicit)
@@ -112,13 +112,7 @@ impl<'c> Translator<'c> {
         if !is_constant {
             return Ok(Typed::new(call, result.clone()));
         }
-        let folded = &self.catalog.folded_calls;
-        if folded.replace(folded.get() + 1) == MAX_FOLDED_CALLS {
-            refuse!(
-                Unsupported,
-                "call IMMUTABLE functions of constants at most {MAX_FOLDED_CALLS} times in a file"
-            );
-        }
+        self.catalog.spend(FOLDING_WORK)?;
         Ok(Typed::new(self.evaluated(call), result.clone()))
     }
 

@@ -8,6 +8,7 @@ mod conversions;
 mod expressions;
 mod known;
 mod names;
+mod operators;
 mod queries;
 mod routines;
 mod scope;
@@ -24,10 +25,14 @@ use pg_query::NodeEnum;
 use self::routines::Signature;
 use self::streams::TimerUse;
 use self::syntax::Tokens;
+use crate::code::Expr;
 use crate::diagnostic::{Compiled, mistake, refuse};
 use crate::{Diagnostic, Program, Type};
 
 const MAX_FILE_BYTES: usize = 1 << 20;
+/// A short statement can cost much: a wide table's columns, a long default, a pattern, or a call
+/// that is run while compiling. The unit is about one node of a tree.
+const MAX_WORK: usize = 4_000_000;
 /// PostgreSQL's parser recurses once for each operator in a chain. This is ample for the longest
 /// statement that it is given, and only the pages that are touched take memory.
 const STACK_BYTES: usize = 128 << 20;
@@ -59,7 +64,8 @@ struct Catalog {
     check_depth: usize,
     /// The line of each table.
     table_lines: Vec<usize>,
-    folded_calls: Cell<usize>,
+    /// What it has spent of [`MAX_WORK`].
+    work: Cell<usize>,
     timers: Vec<TimerUse>,
 }
 
@@ -92,6 +98,21 @@ impl Catalog {
                 "use only CREATE DOMAIN, TYPE, TABLE, INDEX, PROCEDURE or FUNCTION, and CALL ledgerline.…"
             ),
         }
+    }
+
+    fn spend(&self, work: usize) -> Compiled<()> {
+        self.work.set(self.work.get() + work);
+        if self.work.get() > MAX_WORK {
+            refuse!(
+                Unsupported,
+                "shorten the file: it has too many patterns, calls on constants, or uses of wide tables and long defaults"
+            );
+        }
+        Ok(())
+    }
+
+    fn copy(&self, default: &Expr) -> Compiled<Expr> {
+        self.spend(default.weight()).map(|()| default.clone())
     }
 
     fn table(&self, name: &str) -> Compiled<usize> {

@@ -1,5 +1,8 @@
 //! Names of types and constraints, as PostgreSQL resolves and generates them.
 
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
 use pg_query::protobuf as pg;
 
 use super::Catalog;
@@ -8,15 +11,17 @@ use crate::diagnostic::{Compiled, refuse};
 use crate::{Kind, Type};
 
 /// The names in PostgreSQL 18's `pg_type` and `pg_proc`, except those that begin with `pg_`.
-const BUILT_IN_TYPES: &str = include_str!("built_in_types.txt");
-const BUILT_IN_ROUTINES: &str = include_str!("built_in_routines.txt");
+static BUILT_IN_TYPES: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| include_str!("built_in_types.txt").split_whitespace().collect());
+static BUILT_IN_ROUTINES: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| include_str!("built_in_routines.txt").split_whitespace().collect());
 
-fn is_listed(list: &str, name: &str) -> bool {
-    name.starts_with("pg_") || list.split_ascii_whitespace().any(|listed| listed == name)
+fn is_listed(list: &HashSet<&str>, name: &str) -> bool {
+    name.starts_with("pg_") || list.contains(name)
 }
 
 pub(super) fn is_built_in_routine(name: &str) -> bool {
-    is_listed(BUILT_IN_ROUTINES, name)
+    is_listed(&BUILT_IN_ROUTINES, name)
 }
 
 /// A name such as `accounts_balance_check`, shortened and numbered as PostgreSQL would.
@@ -51,7 +56,7 @@ impl Catalog {
     }
 
     pub(super) fn claim_type(&mut self, name: &str) -> Compiled<()> {
-        if is_listed(BUILT_IN_TYPES, name) {
+        if is_listed(&BUILT_IN_TYPES, name) {
             refuse!(
                 Unsupported,
                 "choose another name than {name}, which is one of PostgreSQL's types"
@@ -81,7 +86,7 @@ impl Catalog {
             ("numeric", _) => {
                 refuse!(Unsupported, "write numeric(p,s) with p up to 38, and s up to p and 30")
             }
-            _ if !size.is_empty() || is_listed(BUILT_IN_TYPES, name) => refuse!(
+            _ if !size.is_empty() || is_listed(&BUILT_IN_TYPES, name) => refuse!(
                 Unsupported,
                 "in place of PostgreSQL's {name}, use boolean, integer, bigint, numeric, text, uuid or timestamptz"
             ),

@@ -86,6 +86,7 @@ impl<'c> Translator<'c> {
             None => name,
         };
         *self.tables.entry(table).or_default() |= writes;
+        self.catalog.spend(self.catalog.program.tables[table].row.fields.len())?;
         self.is_in_query = true;
         Ok(Subject { table, schema: &self.catalog.program.tables[table], alias })
     }
@@ -304,6 +305,9 @@ impl<'c> Translator<'c> {
             let Typed { expr, mut ty } = self.expression(node)?;
             if matches!(ty.kind, Kind::Literal) && !expr.is_null() {
                 ty = Kind::Text.into();
+            }
+            if matches!(&ty.kind, Kind::Row(row) if row.name.is_empty()) {
+                refuse!(Unsupported, "list a record's fields, or cast the ROW to a composite type");
             }
             let own_name = match &node.node {
                 Some(NodeEnum::FuncCall(call)) => words(&call.funcname)?.pop(),

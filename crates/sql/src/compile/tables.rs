@@ -384,8 +384,8 @@ impl Translator<'_> {
             &Kind::Boolean.into(),
             Coercion::Implicit,
         )?;
-        if condition.reads_time() {
-            refuse!(Unsupported, "keep now() out of a CHECK");
+        if self.reads_context {
+            refuse!(Unsupported, "keep now() and is_scheduled() out of a CHECK");
         }
         let shortcut = Shortcut::of(&condition);
         Ok(Check {

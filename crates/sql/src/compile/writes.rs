@@ -136,7 +136,7 @@ impl Translator<'_> {
             &column.default,
         ) {
             (Some(node), _) => self.coerced(node, &column.ty, Coercion::Column),
-            (None, Some(default)) => Ok(default.clone()),
+            (None, Some(default)) => self.catalog.copy(default),
             (None, None) => {
                 self.coerce(Typed::new(Expr::NULL, Kind::Literal), &column.ty, Coercion::Column)
             }

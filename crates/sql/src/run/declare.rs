@@ -1,10 +1,10 @@
 //! Statements on tables while rows are unknown: each notes what it could touch.
 
 use super::conditions::Truth;
-use super::{Frame, Interpreter, World, as_stored, project};
+use super::{Frame, Interpreter, World, project};
 use crate::code::{Access, Expr, Insert, OnConflict, Query, Routine, Statement};
 use crate::outcome::Ran;
-use crate::{Arena, Declared, Kind, Program, Row, Scope, Value};
+use crate::{Arena, Declared, Program, Row, Scope, Value};
 
 pub(crate) struct Declarer<'a, 'd> {
     program: &'a Program,
@@ -108,38 +108,6 @@ impl<'a> Interpreter<'a, Declarer<'a, '_>> {
             self.world.moved_entries(insert.table, Some(assignments));
         }
         Ok(())
-    }
-}
-
-impl<'a, W: World<'a>> Interpreter<'a, W> {
-    /// What a query looks for, as it would be stored. `None` if no row can have it.
-    #[inline]
-    pub(super) fn key(
-        &mut self,
-        program: &'a Program,
-        query: &'a Query,
-        frame: &mut Frame<'a>,
-    ) -> Ran<'a, Option<Row<'a>>> {
-        let schema = &program.tables[query.table];
-        let columns = match query.access {
-            Access::Index(index) => &program.indexes[index].columns,
-            _ => &schema.key,
-        };
-        let key = self.values(&query.key, frame)?;
-        for (value, &column) in key.iter_mut().zip(columns) {
-            let ty = &schema.row.fields[column].ty;
-            if matches!(
-                (&*value, &ty.kind),
-                (Value::Int(_), Kind::Bigint) | (Value::Text(_) | Value::Unknown, _)
-            ) {
-                continue;
-            }
-            match as_stored(*value, ty, self.arena) {
-                Some(stored) => *value = stored,
-                None => return Ok(None),
-            }
-        }
-        Ok(Some(key))
     }
 }
 

@@ -10,10 +10,10 @@ mod operators;
 
 pub(crate) use self::apply::Applier;
 pub(crate) use self::declare::Declarer;
-use crate::code::{Check, Expr, Query, Statement};
+use crate::code::{Access, Check, Expr, Query, Statement};
 use crate::numeric::Numeric;
 use crate::outcome::{Ran, Stop};
-use crate::{Arena, Kind, Type, Value};
+use crate::{Arena, Kind, Program, Row, Type, Value};
 
 const MAX_ITERATIONS: u32 = 100_000;
 /// Without it, sixty functions that each call the last one twice would never end.
@@ -111,6 +111,38 @@ impl<'a, W> Interpreter<'a, W> {
 
     fn is_exhausted(&self) -> bool {
         self.iterations > MAX_ITERATIONS || self.calls > MAX_CALLS || self.arena.is_exhausted()
+    }
+}
+
+impl<'a, W: World<'a>> Interpreter<'a, W> {
+    /// What a query looks for, as it would be stored. `None` if no row can have it.
+    #[inline]
+    fn key(
+        &mut self,
+        program: &'a Program,
+        query: &'a Query,
+        frame: &mut Frame<'a>,
+    ) -> Ran<'a, Option<Row<'a>>> {
+        let schema = &program.tables[query.table];
+        let columns = match query.access {
+            Access::Index(index) => &program.indexes[index].columns,
+            _ => &schema.key,
+        };
+        let key = self.values(&query.key, frame)?;
+        for (value, &column) in key.iter_mut().zip(columns) {
+            let ty = &schema.row.fields[column].ty;
+            if matches!(
+                (&*value, &ty.kind),
+                (Value::Int(_), Kind::Bigint) | (Value::Text(_) | Value::Unknown, _)
+            ) {
+                continue;
+            }
+            match as_stored(*value, ty, self.arena) {
+                Some(stored) => *value = stored,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(key))
     }
 }
 

@@ -14,7 +14,8 @@ fn random_programs_agree_with_postgresql() {
     let (first, end) = seeds.split_once("..").unwrap();
     let postgres = Postgres::start();
     let mut results = BTreeMap::<String, usize>::new();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    // These three once differed.
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain([1092, 2185, 2914]) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let text = generator::application(random);

@@ -173,6 +173,16 @@ fn a_huge_or_deep_file_is_refused() {
         }
     }
     assert!(refusal(&" ".repeat((1 << 20) + 1)).starts_with("1: unsupported: "));
+    let wide = format!(
+        "CREATE TABLE w (k integer PRIMARY KEY, v text DEFAULT '{}');",
+        "x".repeat(100_000)
+    );
+    for costly in ["INSERT INTO w VALUES (1);", "IF w ~ 'a{255}' THEN END IF;"] {
+        assert!(
+            refusal(&(wide.clone() + &procedure(&costly.repeat(5000))))
+                .contains("shorten the file")
+        );
+    }
     let chain = (1..1000).map(|level| {
         format!(
             "CREATE PROCEDURE p{level}() LANGUAGE plpgsql AS 'BEGIN CALL p{}(); END';",

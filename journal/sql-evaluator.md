@@ -29,11 +29,14 @@ Seeded random programs run in both, and every result and table is compared. They
   some row. No evaluator that reads only declared keys can copy that. The generator's keys therefore cannot fail.
 - A loop from -2^31 is `too_large` here, and kept PostgreSQL busy for minutes. The generator's loops are now short.
 
+After those changes, seeds 3000 to 3799, 4000 to 4799 and 5000 to 5799 agreed with PostgreSQL 18.6.
+
 ## Speed
 
 `examples/speed.rs` times Tallyway's payments, with rows already decoded. The budget for 70% of the Rust version's rate
 is 450 ns to parse and declare, and 650 ns to apply and answer. **It is not met.** On a 32-core VM with a load average
-of 60 to 80, the medians were about 330 ns to parse, 590 to declare and 1,090 to apply and answer. Neither a quiet
+of 60 to 80, the medians were about 330 ns to parse, 590 to declare and 1,090 to apply and answer,
+and up to 510, 980 and 1,860 in the worst runs. Neither a quiet
 machine nor the Rust version was timed beside it, so the load's share of that is unknown.
 
 Testing conditions without copying their operands, checking simple domains without the interpreter, and reading JSON a

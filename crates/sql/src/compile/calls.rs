@@ -13,6 +13,9 @@ use crate::Kind;
 use crate::code::{Expr, Statement, Target};
 use crate::diagnostic::{Compiled, mistake, refuse};
 
+/// A call that is run while compiling may take as long as an event.
+const FOLDING_WORK: usize = 20_000;
+
 /// The argument of each parameter, by position or by name.
 pub(super) fn arguments_by_name<'n>(
     call: &'n pg::FuncCall,
@@ -68,6 +71,7 @@ impl<'c> Translator<'c> {
             );
         }
         self.reach(callee.depth + 2)?;
+        self.reads_context |= callee.reads_context;
         self.reads_time |= callee.routine.reads_time;
         for (&table, &writes) in &callee.tables {
             *self.tables.entry(table).or_default() |= writes;
@@ -86,7 +90,7 @@ impl<'c> Translator<'c> {
         let arguments = callee.parameters.iter().zip(&written).map(|(parameter, &argument)| {
             let column = &parameter.column;
             match (argument, &column.default) {
-                (None, Some(default)) if !parameter.is_output => Ok(default.clone()),
+                (None, Some(default)) if !parameter.is_output => self.catalog.copy(default),
                 _ if !parameter.is_input => Ok(Expr::NULL),
                 _ => {
                     self.coerced(required(argument, &column.name)?, &column.ty, Coercion::Implicit)
@@ -102,7 +106,14 @@ impl<'c> Translator<'c> {
             refuse!(WrongType, "use CALL, as {name} is a procedure")
         };
         let (arguments, _) = self.arguments(callee, call)?;
-        Ok(Typed::new(Expr::Call(callee.routine.clone(), arguments), result.clone()))
+        let is_constant =
+            callee.is_immutable && !callee.reads_context && arguments.iter().all(Expr::is_constant);
+        let call = Expr::Call(callee.routine.clone(), arguments);
+        if !is_constant {
+            return Ok(Typed::new(call, result.clone()));
+        }
+        self.catalog.spend(FOLDING_WORK)?;
+        Ok(Typed::new(self.evaluated(call), result.clone()))
     }
 
     pub fn procedure_call(&mut self, call: &pg::FuncCall, line: usize) -> Compiled<Statement> {

@@ -21,8 +21,9 @@ is_allowed() {
 }
 
 cd "$(dirname "$0")/.."
-packages=$(cargo tree --locked --workspace --target all --prefix none --format '{p}|{l}' |
-  sed 's/ (\*)$//' | grep . | sort -u)
+packages=$(for manifest in Cargo.toml crates/sql/Cargo.toml; do
+  cargo tree --locked --manifest-path $manifest --workspace --target all --prefix none --format '{p}|{l}' || exit
+done | sed 's/ (\*)$//' | grep . | sort -u)
 status=0
 while read -r licence; do
   is_allowed "$licence" && continue

@@ -30,6 +30,9 @@ so A finds either that ruling, or an address that it does not obey. It then wait
 - one voter dies for good, and the pair had no home yet, as the store was down or the pair was a fraction of a second old;
 - the two voters use different copies of the store. The leader warns of that.
 
+There was a fourth, which an independent test found. A folder's address was its path as spelt, so a voter that was restarted with `--config ../ledgerline.toml`
+obeyed no ruling. The path is now resolved first (`every_spelling_of_a_folder_is_one_arbiter_and_its_copy_is_another`). Labels keep the spelling, so that an upgrade is no move.
+
 The rules about labels in `runtime/src/log/order/arbiter.rs` now matter for safety only to a pair without a home, and could perhaps go.
 
 **The tests.** `a_server_that_returns_empty_to_the_old_arbiter_forks_no_lane` used to delete the rulings at one address, which is a rollback and no move. It
@@ -40,3 +43,4 @@ now gives B and C a copy. `a_voter_and_an_empty_server_fork_no_lane_at_an_arbite
 Take two histories. In the first, A is cut off, and B loses its disk while C is dead. In the second, B and C also went on in between, before C died and B lost its disk. The store
 was then rolled back at its own address, to before their ruling. A's disk and memory, B's empty disk, and every byte of the store are the same in both, and so are all addresses. The
 first must go on, since a voter may lose its disk. So the second goes on too. It takes the loss of a disk and of both copies of a ruling while a third server is dead. A node that has read a lost record still halts the ledger.
+`a_server_that_returns_empty_to_an_arbiter_that_was_rolled_back_forks_no_lane` is the expected failure.

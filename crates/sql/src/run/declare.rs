@@ -1,6 +1,7 @@
 //! Statements on tables while rows are unknown: each notes what it could touch.
 
-use super::{Frame, Interpreter, World, as_stored, project};
+use super::conditions::Truth;
+use super::{Frame, Interpreter, World, project};
 use crate::code::{Access, Expr, Insert, OnConflict, Query, Routine, Statement};
 use crate::outcome::Ran;
 use crate::{Arena, Declared, Program, Row, Scope, Value};
@@ -68,7 +69,7 @@ impl<'a> Interpreter<'a, Declarer<'a, '_>> {
     /// Returns whether the query can find anything.
     fn query(&mut self, query: &'a Query, writes: bool, frame: &mut Frame<'a>) -> bool {
         for gate in &query.gates {
-            if !matches!(self.value(gate, frame), Ok(Value::Bool(true) | Value::Unknown)) {
+            if !matches!(self.truth(gate, frame), Ok(Truth::True | Truth::Unknown)) {
                 return false;
             }
         }
@@ -107,31 +108,6 @@ impl<'a> Interpreter<'a, Declarer<'a, '_>> {
             self.world.moved_entries(insert.table, Some(assignments));
         }
         Ok(())
-    }
-}
-
-impl<'a, W: World<'a>> Interpreter<'a, W> {
-    /// What a query looks for, as it would be stored. `None` if no row can have it.
-    #[inline]
-    pub(super) fn key(
-        &mut self,
-        program: &'a Program,
-        query: &'a Query,
-        frame: &mut Frame<'a>,
-    ) -> Ran<'a, Option<Row<'a>>> {
-        let schema = &program.tables[query.table];
-        let columns = match query.access {
-            Access::Index(index) => &program.indexes[index].columns,
-            _ => &schema.key,
-        };
-        let key = self.values(&query.key, frame)?;
-        for (value, &column) in key.iter_mut().zip(columns) {
-            match as_stored(*value, &schema.row.fields[column].ty, self.arena) {
-                Some(stored) => *value = stored,
-                None => return Ok(None),
-            }
-        }
-        Ok(Some(key))
     }
 }
 

@@ -193,6 +193,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The simulation took an idle checkpoint for a log that keeps growing](idle-checkpoint-fails-a-seed.md)
 - [A test took a key that had outlived its window for a double run](key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](librdkafka-repeats-events.md)
+- [A simulated broker created topics in a dry run](simulated-broker-creates-in-a-dry-run.md)
 - [A seed of real nodes did not replay, though its digests were equal](simulator-confuses-inodes.md)
 - [`verify` condemned a correct `too_large`](verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](verify-passes-wrong-ledgers.md)

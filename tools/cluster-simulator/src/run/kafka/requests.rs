@@ -9,6 +9,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::decode_request_header_from_buffer;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use ledgerline_kafka::ErrorCode;
+use ledgerline_simulator::Promise;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -60,7 +61,9 @@ async fn answer(broker: usize, call: Call, throttle_ms: i32) -> Result<Vec<u8>> 
             call.answer(now(|kafka, it| kafka.metadata(it).with_throttle_time_ms(throttle_ms)))
                 .await
         }
-        Ok(ApiKey::CreateTopics) => call.answer(now(Kafka::create)).await,
+        Ok(ApiKey::CreateTopics) => {
+            call.answer(|it| ready(world(|world| world.create_topics(it)))).await
+        }
         Ok(ApiKey::CreatePartitions) => call.answer(now(Kafka::grow)).await,
         Ok(ApiKey::DescribeConfigs) => call.answer(now(Kafka::settings)).await,
         Ok(ApiKey::ListOffsets) => call.answer(now(|kafka, it| kafka.offsets(broker, it))).await,
@@ -129,6 +132,20 @@ fn code<T>(outcome: &Result<T, ErrorCode>) -> i16 {
 
 fn text(text: &str) -> StrBytes {
     StrBytes::from_string(text.into())
+}
+
+impl World {
+    /// Nobody can claim a topic here, so the ledger could never take one that it had not noted.
+    fn create_topics(&mut self, request: CreateTopicsRequest) -> CreateTopicsResponse {
+        let response = self.kafka.create(request);
+        let names = self.kafka.topics.iter().map(|topic| &topic.name);
+        let is_noted = |name: &str| self.bucket.ever.contains_key(&format!("created/{name}.json"));
+        let mut unnoted = names.filter(|name| !name.ends_with(".posted") && !is_noted(name));
+        if let Some(name) = unnoted.next() {
+            self.fail(Promise::Progress, format!("topic {name} was created before it was noted"));
+        }
+        response
+    }
 }
 
 impl Kafka {
@@ -201,7 +218,7 @@ impl Kafka {
             let settings = wanted.configs.into_iter();
             let settings =
                 settings.filter_map(|it| Some((it.name.to_string(), it.value?.to_string())));
-            if self.topic(&name).is_none() {
+            if !request.validate_only && self.topic(&name).is_none() {
                 self.topics.push(Topic { name, settings: settings.collect(), partitions });
             }
             create_topics_response::CreatableTopicResult::default().with_name(wanted.name)

@@ -199,8 +199,7 @@ pub fn changed_logic_is_refused_by_an_idle_cluster_and_a_build_that_agrees_is_no
     cluster.ledger.nodes[0].post("/v1/checkpoints?wait_ms=300000", "");
     shut_down(&cluster.ledger.nodes, STOP_PATIENCE);
     let mut changed = [0, 1].map(|node| cluster.deploy(node, HOTFIX));
-    // A refused build may be ready until it would claim a lane.
-    wait_until("the changed build exits", || changed.iter_mut().any(Deployed::has_exited));
+    cluster.wait_until_ready_or_exited(&mut changed);
     assert!(changed.iter().any(|node| node.says(DISAGREES) && node.says("version hotfix")));
     drop(changed);
     let _agreeing = [0, 1].map(|node| cluster.deploy(node, "agreeing-build"));

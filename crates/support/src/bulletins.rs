@@ -38,6 +38,20 @@ pub struct Notice {
     pub reaches_kafka: bool,
     /// The calendar time by its count, if it knows that.
     pub counted: Option<CountedTime>,
+    /// What it has to go by, also while it gives no count.
+    pub time_basis: TimeBasis,
+}
+
+/// What a node has, besides the clocks, to tell the time by. The weakest comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TimeBasis {
+    /// It is new, or has lost its disk.
+    Nothing,
+    /// Its last count before the machine booted.
+    EarlierBoot,
+    /// A count in this boot. A node that has yet to look may have one.
+    #[default]
+    ThisBoot,
 }
 
 /// A node's count of the calendar time, up to a second ago.
@@ -51,7 +65,7 @@ pub struct CountedTime {
 
 impl Notice {
     fn encode(&self) -> Bytes {
-        let Notice { token, reference, sighting, reaches_kafka, counted } = *self;
+        let Notice { token, reference, sighting, reaches_kafka, counted, time_basis } = *self;
         let flags = [reference.is_some(), sighting.is_some(), reaches_kafka].map(u8::from);
         let mut bytes = [&[NOTICE][..], &flags].concat();
         bytes.put_u64_le(token);
@@ -60,6 +74,7 @@ impl Notice {
         bytes.put_u64_le(sighting.unwrap_or(0));
         let spans = counted.map(|counted| [counted.time, counted.unconfirmed]).unwrap_or_default();
         spans.iter().for_each(|span| bytes.put_u64_le(span.as_millis() as u64));
+        bytes.put_u8(time_basis as u8);
         bytes.into()
     }
 
@@ -72,12 +87,18 @@ impl Notice {
         let sighting = rest.try_get_u64_le().ok()?;
         let time = Duration::from_millis(rest.try_get_u64_le().ok()?);
         let unconfirmed = Duration::from_millis(rest.try_get_u64_le().ok()?);
+        let time_basis = match rest.try_get_u8().ok()? {
+            0 => TimeBasis::Nothing,
+            1 => TimeBasis::EarlierBoot,
+            _ => TimeBasis::ThisBoot,
+        };
         Some(Notice {
             token,
             reference: (has_reference == 1).then_some(NodeId { shard, replica }),
             sighting: (has_sighting == 1).then_some(sighting),
             reaches_kafka: reaches_kafka == 1,
             counted: (!time.is_zero()).then_some(CountedTime { time, unconfirmed }),
+            time_basis,
         })
     }
 }

@@ -17,7 +17,7 @@ mod time_split;
 mod versioned;
 
 pub use alert::{Alert, HeldResults, SourceLag};
-pub use bulletins::{Beat, Bulletins, CountedTime, Notice};
+pub use bulletins::{Beat, Bulletins, CountedTime, Notice, TimeBasis};
 pub use caught_up::CaughtUp;
 pub use inputs::{Inputs, STACK_BYTES};
 pub use output_pages::{

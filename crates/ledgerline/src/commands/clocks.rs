@@ -10,7 +10,7 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_runtime::status::{accepted, addressed_to};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// What to do about the ledger's clocks.
 #[derive(Debug, clap::Subcommand)]

@@ -11,8 +11,6 @@ use tokio::time::{Instant, sleep_until};
 use super::Client;
 use crate::wire::{Request, Response};
 
-/// A reading counts for this long after it was asked for.
-const FRESH: Duration = Duration::from_secs(2);
 /// The wait between two rounds of readings doubles from the first of these to the second. A caller that
 /// has just started needs a quick answer, to know the time closely.
 const FIRST_WAIT: Duration = Duration::from_millis(5);
@@ -32,10 +30,13 @@ struct ClockReading {
 }
 
 impl ClockReadings {
+    /// A reading counts for this long after it was asked for.
+    pub const FRESH: Duration = Duration::from_secs(2);
+
     /// For each fresh reading, the times between which its clock is at this uptime.
     pub fn fresh(&self, uptime: Duration) -> impl Iterator<Item = RangeInclusive<Duration>> {
         let since = move |then| uptime.saturating_sub(then);
-        let fresh = self.0.values().filter(move |reading| since(reading.asked_at) < FRESH);
+        let fresh = self.0.values().filter(move |reading| since(reading.asked_at) < Self::FRESH);
         fresh.map(move |&ClockReading { shown, asked_at, answered_at }| {
             shown + since(answered_at)..=shown + since(asked_at)
         })
@@ -105,7 +106,7 @@ impl Client {
         // No view has this version, so the answer comes at once.
         let request = Request::Watch { version: u64::MAX };
         let asked_at = uptime();
-        let reading = match self.shared.peers.call(&name, request, FRESH).await {
+        let reading = match self.shared.peers.call(&name, request, ClockReadings::FRESH).await {
             Ok(Response::View(view)) => {
                 Some(ClockReading { shown: view.clock, asked_at, answered_at: uptime() })
             }

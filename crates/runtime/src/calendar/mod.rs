@@ -5,6 +5,7 @@
 
 mod boot_time;
 mod reckoning;
+mod witnesses;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -15,12 +16,15 @@ use std::time::{Duration, UNIX_EPOCH};
 use ledgerline_api::erased::CalendarTime;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_engine::Input;
+use ledgerline_order_log::ClockReadings;
+use ledgerline_protocol::NodeId;
 use ledgerline_support::{Alert, Bulletins, CountedTime};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::reckoning::{Count, Reckoning, TimeBounds};
+use self::reckoning::{Count, LONGEST_STEP, Reckoning, TimeBounds};
+use self::witnesses::{FOR_EVER, Witnesses};
 use crate::log::Order;
 use crate::status::Status;
 use crate::uptime::since_boot;
@@ -28,8 +32,6 @@ use crate::uptime::since_boot;
 /// How often a node looks at the clocks at most, and at the time if a timer may wait for it.
 const ALARM_POLL: Duration = Duration::from_millis(10);
 const IDLE_POLL: Duration = Duration::from_secs(1);
-/// Nodes repeat their counts twice a second. One is waited for this long, and holds for as long.
-const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A process's knowledge of the time, which outlasts its replicas.
 #[derive(Default)]
@@ -48,7 +50,9 @@ impl Calendar {
     }
 
     /// Takes the clocks' time on an operator's word, and returns it. `None` if they give none.
-    pub fn confirm(&self) -> Option<CalendarTime> {
+    pub async fn confirm(&self) -> Option<CalendarTime> {
+        // The operator may just have set them, so no earlier reading may count.
+        tokio::time::sleep(ClockReadings::FRESH + LONGEST_STEP).await;
         let uptime = since_boot();
         self.reckoning.lock().as_mut()?.confirm(uptime).then_some(())?;
         self.has_changed.notify_one();
@@ -115,7 +119,9 @@ pub(crate) struct Timekeeper {
     calendar: Arc<Calendar>,
     duty: Duty,
     bulletins: Bulletins,
-    patience: Duration,
+    witnesses: Witnesses,
+    /// Whether it waits for other nodes, and so not for the clocks.
+    awaits_nodes: bool,
     /// What the replica was last told, if anything.
     told: Option<Option<RangeInclusive<CalendarTime>>>,
     looked_at: Option<Duration>,
@@ -123,12 +129,12 @@ pub(crate) struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// `has_witnesses` says whether other nodes may know the time.
+    /// `nodes` are all of the ledger's.
     pub fn new(
         calendar: Arc<Calendar>,
         duty: Duty,
         (folder, store): (&Path, &CheckpointStore),
-        (bulletins, has_witnesses): (Bulletins, bool),
+        (bulletins, nodes): (Bulletins, impl Iterator<Item = NodeId>),
     ) -> Timekeeper {
         calendar.is_awaited.store(false, Relaxed);
         let _noting = (duty != Duty::None).then(|| {
@@ -136,8 +142,9 @@ impl Timekeeper {
             calendar.reckoning.lock().get_or_insert_with(resume);
             AbortOnDropHandle::new(tokio::spawn(boot_time::keep(calendar.clone(), folder.into())))
         });
-        let patience = if has_witnesses { PEER_PATIENCE } else { Duration::ZERO };
-        Timekeeper { calendar, duty, bulletins, patience, told: None, looked_at: None, _noting }
+        let witnesses = Witnesses::new(bulletins.own, nodes);
+        let (awaits_nodes, told, looked_at) = Default::default();
+        Timekeeper { calendar, duty, bulletins, witnesses, awaits_nodes, told, looked_at, _noting }
     }
 
     /// The input that the replica needs, if the calendar has moved. Its latest time is no earlier than
@@ -153,17 +160,20 @@ impl Timekeeper {
         }
         let count = self.calendar.count(since_boot());
         let time = count.map(|count| in_millis(count.surely_come())..=in_millis(count.time.latest));
-        self.calendar.is_awaited.store(time.is_none() && self.duty >= Duty::Dates, Relaxed);
+        let is_awaited = time.is_none() && self.duty >= Duty::Dates && !self.awaits_nodes;
+        self.calendar.is_awaited.store(is_awaited, Relaxed);
         (self.told.replace(time.clone()).as_ref() != Some(&time)).then_some(Input::Calendar(time))
     }
 
-    fn look(&self, order: &dyn Order) {
+    fn look(&mut self, order: &dyn Order) {
         let (uptime, clocks) = read_clocks(order);
-        let peers = self.peers();
+        let peers = self.witnesses.hear(&self.bulletins);
         let mut reckoning = self.calendar.reckoning.lock();
         let Some(reckoning) = reckoning.as_mut() else { return };
         let before = reckoning.count(uptime);
-        reckoning.look(uptime, &clocks, &peers, self.patience);
+        let patience = self.witnesses.patience(reckoning.basis(), uptime);
+        self.awaits_nodes = patience == FOR_EVER;
+        reckoning.look(uptime, &clocks, &peers, patience);
         let after = reckoning.count(uptime);
         let is_as_before = before.zip(after).is_some_and(|(before, after)| {
             before.surely_come().abs_diff(after.surely_come()) < ALARM_POLL
@@ -175,17 +185,10 @@ impl Timekeeper {
             time: count.time.earliest,
             unconfirmed: count.unconfirmed,
         };
-        self.bulletins.amend(|notice| notice.counted = after.map(counted));
-    }
-
-    fn peers(&self) -> Vec<Count> {
-        let counts = self.bulletins.notices().into_values().filter_map(|(heard_at, notice)| {
-            let age = Some(heard_at.elapsed()).filter(|age| *age < PEER_PATIENCE)?;
-            let CountedTime { time, unconfirmed } = notice.counted?;
-            let earliest = time + age;
-            Some(Count { time: TimeBounds { earliest, latest: earliest + IDLE_POLL }, unconfirmed })
+        self.bulletins.amend(|notice| {
+            notice.counted = after.map(counted);
+            notice.time_basis = reckoning.basis();
         });
-        counts.collect()
     }
 
     /// How soon to poll again, even if the replica has nothing to do.

@@ -373,9 +373,9 @@ impl Gateway {
     }
 
     /// Takes the clocks' time on an operator's word, and returns it.
-    pub fn confirm_clocks(&self) -> Result<ledgerline_api::Timestamp, Failure> {
+    pub async fn confirm_clocks(&self) -> Result<ledgerline_api::Timestamp, Failure> {
         let no_time = || Failure::Unavailable("it hears no majority of clocks that agree".into());
-        let time_ms = self.calendar.confirm().ok_or_else(no_time)?.0;
+        let time_ms = self.calendar.confirm().await.ok_or_else(no_time)?.0;
         let time = ledgerline_backup::shown(time_ms);
         tracing::info!("an operator has confirmed that the time is {time}");
         Ok(time)

@@ -140,9 +140,6 @@ impl Node {
                 Duty::of(identity.layout.lanes_of(node.shard).next(), application.has_timers())
             }
         };
-        // No node of a new ledger knows the time.
-        let has_witnesses =
-            identity.layout.all_nodes().count() > 1 && !checkpoint.calendar().is_unknown();
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
@@ -157,7 +154,7 @@ impl Node {
                 self.gateway.calendar.clone(),
                 duty,
                 (&self.own.dir, checkpoint_store),
-                (bulletins.clone(), has_witnesses),
+                (bulletins.clone(), identity.layout.all_nodes()),
             ),
             gateway: self.gateway.clone(),
             log: log.clone(),

@@ -152,7 +152,7 @@ pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Er
     ),
 )]
 pub(super) async fn confirm_clocks(State(api): Shared) -> Result<String, Error> {
-    Ok(format!("{}\n", api.gateway.confirm_clocks()?))
+    Ok(format!("{}\n", api.gateway.confirm_clocks().await?))
 }
 
 /// Record an operator's decision about a held partition

@@ -165,6 +165,47 @@ fn one_machines_wrong_clock_fires_no_timer_early_even_with_a_log_server_down() {
     assert!(node.holds(0));
 }
 
+/// The ledger has no checkpoint of its own yet.
+#[test]
+fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick_confirmation() {
+    let site = Site::new();
+    let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
+    let mut config = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
+    for n in 0..3 {
+        config += &format!("[[log_servers]]\nname = 'log{n}'\ndir = 'log{n}'\n");
+        config += &format!("address = '{}'\nhttp = '{}'\n", at(4 + n), at(7 + n));
+    }
+    for n in 0..2 {
+        config += &format!("[[nodes]]\nname = 'node{n}'\ndir = 'node{n}'\nshard = {n}\n");
+        config += &format!("http = '{}'\nmesh = '{}'\n", at(n), at(2 + n));
+    }
+    fs::write(site.path("ledgerline.toml"), config).unwrap();
+    site.succeeds("init --config ledgerline.toml --from tables");
+    let start = |role: &str| site.start(&format!("{role} --config ledgerline.toml"), "clock");
+    let _log_servers = [0, 1, 2].map(|n| start(&format!("log-server --name log{n}")));
+    let first = [0, 1].map(|n| start(&format!("node --name node{n}")));
+    site.node(&at(0)).authorise(0, HOUR_S);
+    eventually("the time is noted", || site.note_of_time("node0"));
+    site.set_ahead("clock", DAY);
+    drop(first);
+    fs::remove_dir_all(site.path("node1")).unwrap();
+
+    let _second = [1, 0].map(|n| start(&format!("node --name node{n}")));
+    let node = site.node(&at(1));
+    let expect_the_real_time = |card| {
+        let result = node.send(card, "authorise", 1);
+        let dated: ledgerline::Timestamp = result["at"].as_str().unwrap().parse().unwrap();
+        assert!(dated < real_time() + Duration::from_secs(HOUR_S), "{result}");
+        eventually("the short hold has expired", || (!node.holds(card)).then_some(()));
+        assert!(node.holds(0));
+    };
+    expect_the_real_time(1);
+    node.expect_alert("time_held_back", true);
+    site.set_ahead("clock", Duration::ZERO);
+    site.succeeds("clocks confirm --config ledgerline.toml");
+    expect_the_real_time(2);
+}
+
 #[test]
 fn every_hold_is_paid_or_given_back_once_while_a_cluster_is_resized() {
     let site = Site::new();

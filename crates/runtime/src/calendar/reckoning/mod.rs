@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use ledgerline_support::TimeBasis;
+
 /// Clocks that are further from the count than this are not followed at all.
 const TOLERATED: Duration = Duration::from_secs(5);
 /// Clocks steer the count by at most one part in this many, which is twice what NTP slews.
 const DRIFT_DIVISOR: u32 = 1000;
 /// A node looks at the time more often than this, so a longer step of its uptime may be a leap.
-const LONGEST_STEP: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_STEP: Duration = Duration::from_secs(2);
 /// No count spans a reboot. A gap of up to a long weekend is believed, and a longer one holds timers.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(4 * 24 * 3600);
 
@@ -102,6 +104,14 @@ impl Reckoning {
         self.counted(now).filter(|_| is_watched && self.unwatched.is_zero())
     }
 
+    pub fn basis(&self) -> TimeBasis {
+        match self.knowledge {
+            Knowledge::Nothing => TimeBasis::Nothing,
+            Knowledge::BeforeBoot(_) => TimeBasis::EarlierBoot,
+            Knowledge::Counting(..) => TimeBasis::ThisBoot,
+        }
+    }
+
     fn counted(&self, now: Duration) -> Option<Count> {
         let Knowledge::Counting(count, at) = self.knowledge else { return None };
         Some(count.after(now.saturating_sub(at)))
@@ -124,8 +134,8 @@ impl Reckoning {
         let witness = self.counted(now).or(earliest_of(peers));
         self.shown = majority_of(clocks, witness.map(|count| count.time));
         let Some(shown) = self.shown else { return };
-        let may_decide = !peers.is_empty() || now >= self.watching_since + patience;
-        if let Some(count) = self.judge(now, shown, peers, may_decide) {
+        let has_waited = now >= self.watching_since.saturating_add(patience);
+        if let Some(count) = self.judge(now, shown, peers, has_waited) {
             self.knowledge = Knowledge::Counting(count, now);
             self.unwatched = Duration::ZERO;
         }
@@ -136,7 +146,7 @@ impl Reckoning {
         now: Duration,
         shown: TimeBounds,
         peers: &[Count],
-        may_decide: bool,
+        has_waited: bool,
     ) -> Option<Count> {
         let seconders = peers.iter().filter(|peer| peer.time.confirms(shown));
         let seconded = seconders.map(|peer| peer.unconfirmed).min();
@@ -151,12 +161,15 @@ impl Reckoning {
                 Some(Count { time, unconfirmed })
             }
             (_, Some(unconfirmed)) => Some(Count { time: shown, unconfirmed }),
-            _ if !may_decide => None,
             (Knowledge::Counting(..), None) => {
                 let count = self.counted(now)?;
                 let earliest = count.time.earliest.saturating_sub(self.unwatched);
                 if peers.iter().any(|peer| peer.time.confirms(count.time)) {
                     return Some(count);
+                }
+                // The first counts to arrive after a pause were sent during it.
+                if !has_waited {
+                    return None;
                 }
                 // If the uptime has leapt, another node's count or else the clocks lie in the unseen span.
                 let unseen = TimeBounds { earliest, ..count.time };
@@ -166,6 +179,7 @@ impl Reckoning {
                 Some(Count { time: time.unwrap_or(count.time), ..count })
             }
             _ if !peers.is_empty() => earliest_of(peers),
+            _ if !has_waited => None,
             (Knowledge::BeforeBoot(last), None) => {
                 if shown.latest + TOLERATED < last.time.earliest {
                     return Some(last);

@@ -144,6 +144,7 @@ const TABLE: &[(&str, &[Step], Outcome)] = &[
     ("a new node waits for the others", &[InCluster, AHEAD], Waits),
     ("... and goes by them", &[InCluster, AHEAD, Peer(&[HOUR], 0)], RightWithAlert),
     ("... but not for ever", &[InCluster, RIGHT, RIGHT, RIGHT], Right),
+    ("old counts arrive after a pause", &[RIGHT, InCluster, Pause(20), Peer(&[HOUR], -20), Peer(&[HOUR], 0)], RightWithAlert),
     ("a reboot", &[RIGHT, Reboot(60), RIGHT], Right),
     ("a long weekend", &[RIGHT, Reboot(3 * DAY + 16 * HOUR), RIGHT], Right),
     ("a reboot with a clock behind", &[RIGHT, Reboot(60), BEHIND], Off(-61, true)),

@@ -289,6 +289,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A JSON number reached a decimal through a double](json-numbers-through-doubles.md)
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A registry's denial, or a batch's size, rejected valid events](a-denial-rejects-valid-events.md)
+- [A node without a count spread wrong clocks](a-node-without-a-count-spreads-wrong-clocks.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
 - [A late follower took another history for a gap](late-follower-takes-another-history.md)
 - [`layout apply` took away what a restore had kept](layout-apply-undoes-a-restore.md)

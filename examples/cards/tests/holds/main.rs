@@ -190,7 +190,10 @@ fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick
     drop(first);
     fs::remove_dir_all(site.path("node1")).unwrap();
 
-    let _second = [1, 0].map(|n| start(&format!("node --name node{n}")));
+    let _emptied = start("node --name node1");
+    let status = || site.unready_node(&at(1)).try_get("/v1/status");
+    eventually("it misses a shard", || status().filter(|(_, text)| text.contains("node0")));
+    let _counting = start("node --name node0");
     let node = site.node(&at(1));
     let expect_the_real_time = |card| {
         let result = node.send(card, "authorise", 1);

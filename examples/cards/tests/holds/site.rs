@@ -119,9 +119,13 @@ impl Site {
         fs::write(path, format!("another-{note}")).unwrap();
     }
 
+    pub fn unready_node(&self, address: &str) -> Node<'_> {
+        Node { client: &self.client, url: format!("http://{address}") }
+    }
+
     /// The node that listens here, once it is ready.
     pub fn node(&self, address: &str) -> Node<'_> {
-        let node = Node { client: &self.client, url: format!("http://{address}") };
+        let node = self.unready_node(address);
         eventually("it is ready", || node.try_get("/readyz").filter(|it| it.0 == 200));
         node
     }

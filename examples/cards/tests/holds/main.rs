@@ -192,7 +192,9 @@ fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick
 
     let _emptied = start("node --name node1");
     let status = || site.unready_node(&at(1)).try_get("/v1/status");
-    eventually("it misses a shard", || status().filter(|(_, text)| text.contains("node0")));
+    eventually("it misses a shard", || {
+        status().filter(|(_, text)| text.contains("no node of shard 0"))
+    });
     let _counting = start("node --name node0");
     let node = site.node(&at(1));
     let expect_the_real_time = |card| {

@@ -222,3 +222,66 @@ fn read_clocks(order: &dyn Order) -> (Duration, Vec<TimeBounds>) {
 fn in_millis(time: Duration) -> CalendarTime {
     CalendarTime(time.as_millis() as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use ledgerline_order_log::{ClockReading, ClockReadings};
+    use ledgerline_protocol::{LaneId, NodeId, ShardId};
+
+    use super::*;
+
+    const NOON: Duration = Duration::from_secs(1_800_000_000);
+
+    /// So many log servers have just shown noon.
+    struct Heard(usize);
+
+    impl Order for Heard {
+        fn read(&self, _: LaneId, _: i64, _: bool) {}
+
+        fn append(&self, _: LaneId, _: Bytes) {}
+
+        /// They are dated ahead, so that no pause of the test makes them stale.
+        fn clock_readings(&self) -> Option<ClockReadings> {
+            let reading =
+                ClockReading { shown: NOON, asked_at: Duration::MAX, answered_at: Duration::MAX };
+            Some(ClockReadings((0..self.0).map(|name| (name.to_string(), reading)).collect()))
+        }
+    }
+
+    fn is_told_the_time(reckoning: Reckoning, replicas: u8, servers: usize) -> bool {
+        let node = |replica| NodeId { shard: ShardId(0), replica };
+        let calendar = Calendar { reckoning: Mutex::new(Some(reckoning)), ..Calendar::default() };
+        let mut timekeeper = Timekeeper {
+            calendar: Arc::new(calendar),
+            duty: Duty::Dates,
+            bulletins: Bulletins::new(node(0)),
+            witnesses: Witnesses::new(node(0), (0..replicas).map(node)),
+            awaits_nodes: false,
+            told: None,
+            looked_at: None,
+            _noting: None,
+        };
+        let Some(Input::Calendar(time)) = timekeeper.poll(&Heard(servers)) else {
+            panic!("the replica was told nothing")
+        };
+        time.is_some()
+    }
+
+    #[test]
+    fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
+        let told = [0, 1, 2].map(|servers| is_told_the_time(Reckoning::default(), 1, servers));
+        assert_eq!(told, [false, false, true]);
+    }
+
+    #[test]
+    fn only_a_lone_node_decides_without_waiting_for_another() {
+        assert!(!is_told_the_time(Reckoning::default(), 2, 3));
+        // All of the uptime has passed unseen, and the clocks are far behind the count.
+        let time = TimeBounds { earliest: NOON * 2, latest: NOON * 2 };
+        let count = Count { time, unconfirmed: Duration::ZERO };
+        let unsure = || Reckoning::resuming(count, Some(Duration::ZERO));
+        assert!(!is_told_the_time(unsure(), 2, 3));
+        assert!(is_told_the_time(unsure(), 1, 3));
+    }
+}

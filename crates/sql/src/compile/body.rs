@@ -111,6 +111,7 @@ impl Translator<'_> {
         };
         tokens.expect(";")?;
         let free_slot = self.free_slot;
+        let read_context = std::mem::take(&mut self.reads_context);
         let condition =
             self.standalone(&written.expression("")?, &Kind::Boolean.into(), Coercion::Implicit)?;
         self.free_slot = free_slot;
@@ -120,12 +121,17 @@ impl Translator<'_> {
             .filter(|variable| !is_input(variable))
             .chain(&self.variables[outer..]);
         if others.any(|variable| condition.reads(variable.slot))
-            || condition.reads_time()
-            || condition.any(&|expr| matches!(expr, Expr::Exists(_) | Expr::IsScheduled))
+            || std::mem::replace(&mut self.reads_context, read_context)
+            || condition.any(&|expr| matches!(expr, Expr::Exists(_)))
         {
             refuse!(Unsupported, "use only the procedure's inputs in an ASSERT");
         }
-        self.assertions.push(Check { name: detail, condition, frame_size: self.frame_size });
+        self.assertions.push(Check {
+            name: detail,
+            shortcut: None,
+            condition,
+            frame_size: self.frame_size,
+        });
         Ok(())
     }
 
@@ -201,9 +207,8 @@ impl Translator<'_> {
 
     /// The statement, or its failure if one of its constants fails.
     fn planned(&mut self, statement: Statement) -> Statement {
-        self.failure
-            .take()
-            .map_or(statement, |reason| Statement::Raise { reason: reason.into(), detail: None })
+        let Some(failure) = self.failure.take() else { return statement };
+        Statement::Assign(whole(self.temporary()), failure)
     }
 
     fn written_target(&mut self, tokens: &mut Tokens) -> Compiled<(Target, Type)> {

@@ -10,7 +10,7 @@ use super::conversions::Coercion;
 use super::names::generated;
 use super::scope::{Place, Translator};
 use super::syntax::{nodes, present, relation_name, unqualified, words};
-use crate::code::{Check, Expr};
+use crate::code::{Check, Expr, Shortcut};
 use crate::diagnostic::{Compiled, mistake, refuse};
 use crate::value::MAX_COLUMNS;
 use crate::{Column, Composite, Domain, IndexSchema, Kind, TableSchema, Type};
@@ -384,10 +384,16 @@ impl Translator<'_> {
             &Kind::Boolean.into(),
             Coercion::Implicit,
         )?;
-        if condition.reads_time() {
-            refuse!(Unsupported, "keep now() out of a CHECK");
+        if self.reads_context {
+            refuse!(Unsupported, "keep now() and is_scheduled() out of a CHECK");
         }
-        Ok(Check { name: constraint.conname.clone(), condition, frame_size: self.frame_size })
+        let shortcut = Shortcut::of(&condition);
+        Ok(Check {
+            name: constraint.conname.clone(),
+            shortcut,
+            condition,
+            frame_size: self.frame_size,
+        })
     }
 
     /// A `DEFAULT`. Its domain is checked when it is used.
@@ -398,18 +404,16 @@ impl Translator<'_> {
         allows_now: bool,
     ) -> Compiled<Expr> {
         let mut translator = Translator::new(catalog, Place::Function);
-        let expr = translator.standalone(node, ty, Coercion::Column)?;
+        let expr = translator.coerced(node, ty, Coercion::Column)?;
         let varies = |expr: &Expr| {
-            matches!(
-                expr,
-                Expr::Call(..) | Expr::Let(..) | Expr::Now | Expr::IsScheduled | Expr::Fail(_)
-            )
+            matches!(expr, Expr::Call(..) | Expr::Let(..) | Expr::Now | Expr::IsScheduled)
         };
         let mut inner = &expr;
         while let Expr::Convert(_, operand) = inner {
             inner = operand;
         }
-        if expr.any(&varies) && !(allows_now && matches!(inner, Expr::Now)) {
+        let is_now = allows_now && matches!(inner, Expr::Now);
+        if translator.failure.is_some() || (expr.any(&varies) && !is_now) {
             refuse!(
                 Unsupported,
                 "make the DEFAULT a constant that fits its type, or for a column now()"

@@ -67,7 +67,7 @@ do without that, as an uptime drifts too. For a while the check allowed 6 s ther
 since the clocks were first set back, and 6 s only after an uptime has leapt.
 
 Seed 16 then put a year's leap into the log. The nodes of a new ledger wait for no other's count, as none has one, and that had lasted until their
-first restart. Now only the first count is taken without waiting. The same seed then ran a request twice, which was the mode's own fault: it had left out
+first restart. Now [they wait too](bugs/a-node-without-a-count-spreads-wrong-clocks.md). The same seed then ran a request twice, which was the mode's own fault: it had left out
 `Idempotency-Time`, though a leap of the uptime shortens the window and only that header then protects a key. It now sends the header, and accepts a 400 for a time that is ahead.
 
 `one_log_server_dates_no_batch_and_the_replica_is_told_to_wait` covers the quorum, which the table leaves out.

@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use crate::chunk::Cursor;
 use crate::dating::TOLERATED_MS;
 use crate::points::PointName;
-use crate::report::report_path;
 use crate::stretches::{REACHES, Reach, reach_path};
 use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
 
@@ -34,7 +33,7 @@ const STORE_CLOCK_SLACK_MS: u64 = 2_000;
 /// The backup's location answers, but not with the backup.
 #[derive(Debug, thiserror::Error)]
 #[error("{0} no longer shows this backup; check its mount, or the route to its bucket")]
-pub(crate) struct Absent(String);
+pub(crate) struct Absent(pub String);
 
 /// A ledger must stop, because one of its backups is fenced.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -49,9 +48,9 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    /// That of the ledger in `store`, whose backup at `url` is fenced.
-    pub fn new(store: &CheckpointStore, url: &str) -> Replaced {
-        Replaced { url: url.into(), report: store.files().locate_both(&report_path(url)) }
+    /// That of the ledger in `store`, whose backup at `url` is fenced, and has its `report` at that path.
+    pub fn new(store: &CheckpointStore, url: &str, report: &str) -> Replaced {
+        Replaced { url: url.into(), report: store.files().locate_both(report) }
     }
 
     /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that
@@ -179,7 +178,8 @@ impl Backup {
         );
         tokio::time::sleep(lease.max(CLEARANCE).mul_f64(CLOCK_MARGIN)).await;
 
-        let (end, damage) = self.readable_end().await?;
+        let (mut end, damage) = self.readable_end().await?;
+        end.reach.settings = self.surviving_settings().await?;
         if let Some(damage) = damage {
             tracing::warn!("the backup's last epochs cannot be read, and are left out: {damage}");
         }

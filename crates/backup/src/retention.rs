@@ -81,6 +81,7 @@ impl Backup {
         for number in self.stretches().await?.into_iter().filter(|&it| it < oldest.stretch) {
             self.files.delete(vec![reach_path(number), stretch_path(number)]).await?;
         }
+        self.files.delete(self.reruns_before(oldest.stretch, oldest.epoch).await?).await?;
         for folder in folders {
             self.files.tidy(&folder, stale).await?;
         }

@@ -1,6 +1,7 @@
 //! Reading everything that some moment needs, against its checksums.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,11 +9,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::DataFile;
 use ledgerline_checkpoints::topics::FollowedLinks;
-use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Build, Epoch};
+use serde::de::IgnoredAny;
 
+use crate::follow::keep::KEEP;
 use crate::log::chunk_path;
 use crate::points::{INDEXES_AT_ONCE, POINTS, PointName, documents_paths};
+use crate::settings::SETTINGS;
+use crate::standing::STANDING;
 use crate::stretches::{Reach, reach_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
@@ -28,8 +32,8 @@ pub struct Findings {
     pub spans: Vec<Span>,
     /// Each file that is missing or damaged, with what is wrong.
     pub problems: BTreeSet<String>,
-    /// The builds that gave the receipts, each with the first epoch of its turn.
-    pub builds: Vec<(Epoch, Build)>,
+    /// The builds that gave the receipts, each with the first and the last epoch of its turn.
+    pub builds: Vec<(RangeInclusive<Epoch>, Build)>,
     /// How many checkpoints it holds.
     pub points: usize,
     /// How many files of checkpoints and chunks of the order log are whole.
@@ -82,9 +86,14 @@ impl Check<'_> {
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
             let point = self.note(backup.point(newest).await)?;
-            if point.as_ref().is_some_and(|point| point.has_settings) {
-                let settings = backup.files.read::<LedgerSettings>(crate::SETTINGS).await;
-                self.note(settings.map_err(Into::into))?;
+            let mut documents = Vec::new();
+            if let Some(point) = &point {
+                documents.extend(point.has_settings.then_some(SETTINGS));
+                documents
+                    .extend(point.has_standing.then_some([STANDING, KEEP]).into_iter().flatten());
+            }
+            for path in documents {
+                self.note(backup.files.read::<IgnoredAny>(path).await.map_err(Into::into))?;
             }
             expected = point.map_or_else(Vec::new, |point| point.kept);
         }
@@ -207,6 +216,16 @@ impl Check<'_> {
         Ok(())
     }
 
+    /// The lanes may change to another build at different epochs, so two turns can overlap.
+    fn note_build(&mut self, epoch: Epoch, build: Build) {
+        let mut turns = self.findings.builds.iter_mut().rev().enumerate();
+        let own = turns.find(|(_, turn)| turn.1 == build);
+        match own.filter(|(later, (epochs, _))| *later == 0 || epochs.end().next() >= epoch) {
+            Some((_, (epochs, _))) => *epochs = *epochs.start()..=epoch.max(*epochs.end()),
+            None => self.findings.builds.push((epoch..=epoch, build)),
+        }
+    }
+
     fn count(&mut self, bytes: u64) {
         self.findings.files += 1;
         self.findings.bytes += bytes;
@@ -227,6 +246,7 @@ impl Check<'_> {
         let (backup, stretch, last) = (self.backup, span.points[0].stretch, *span.epochs.end());
         let (log, mut next) = (backup.log(stretch), span.epochs.start().next());
         let mut digest = points.get(span.epochs.start()).map(|(_, digest)| *digest);
+        let reruns = self.note(backup.reruns(stretch).await)?.unwrap_or_default();
         while next <= last {
             let read = log.chunk_with(next, last).await;
             let is_needed = |it: &PointName| it.stretch == stretch && it.epoch < next;
@@ -248,10 +268,11 @@ impl Check<'_> {
                     let stray = backup.files.corrupt(&path, "it is of another history");
                     self.note::<()>(Err(stray.into()))?;
                 }
-                let build = epoch.batches.iter().find_map(|batch| Some(batch.receipt?.1));
-                let builds = &mut self.findings.builds;
-                let new = build.filter(|&build| builds.last().is_none_or(|last| last.1 != build));
-                builds.extend(new.map(|build| (next, build)));
+                let mut epoch = epoch.clone();
+                reruns.amend(next, &mut epoch);
+                for (_, build) in epoch.batches.iter().filter_map(|batch| batch.receipt) {
+                    self.note_build(next, build);
+                }
                 next = next.next();
             }
         }

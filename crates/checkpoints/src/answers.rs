@@ -74,11 +74,12 @@ impl CheckpointStore {
     ) -> Result<Epoch> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
-        self.forget_refused_builds().await?;
+        self.allow_any_build(newest).await?;
         self.put_list(PUBLISHED_ENDS, ends).await?;
         // The next start discards the checkpoints that are in doubt, and runs their epochs again too.
         let trusted = self.disputes().await?.first().copied();
         let unchanged = trusted.map_or(newest, |trusted| trusted.min(newest));
+        self.keep_handover(unchanged).await?;
         self.begin_history_after(unchanged).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await?;

@@ -101,7 +101,9 @@ fn a_move_from_kafka_needs_the_flag_unless_all_was_published_and_its_offsets_go_
     assert_eq!(json(&consume(&brokers, RESULTS, 2)[1].1)["offset"], 2);
 
     site.succeeds(&format!("{END} {FLAG}"));
-    eventually("the backup is fenced", || site.run("backup fence --from early").ok());
+    eventually("the backup is fenced", || {
+        site.run("backup fence --from early --no-other-takeover").ok()
+    });
     drop(early);
     site.refuses_to_serve("hasty", "--from-backup early", FLAG);
     site.serve("hasty", &format!("--from-backup early {FLAG}")).stop();

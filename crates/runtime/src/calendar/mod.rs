@@ -5,6 +5,7 @@
 
 mod boot_time;
 mod reckoning;
+mod witnesses;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -15,12 +16,15 @@ use std::time::{Duration, UNIX_EPOCH};
 use ledgerline_api::erased::CalendarTime;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_engine::Input;
+use ledgerline_order_log::ClockReadings;
+use ledgerline_protocol::NodeId;
 use ledgerline_support::{Alert, Bulletins, CountedTime};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::reckoning::{Count, Reckoning, TimeBounds};
+use self::reckoning::{Count, LONGEST_STEP, Reckoning, TimeBounds};
+use self::witnesses::{FOR_EVER, Witnesses};
 use crate::log::Order;
 use crate::status::Status;
 use crate::uptime::since_boot;
@@ -28,8 +32,6 @@ use crate::uptime::since_boot;
 /// How often a node looks at the clocks at most, and at the time if a timer may wait for it.
 const ALARM_POLL: Duration = Duration::from_millis(10);
 const IDLE_POLL: Duration = Duration::from_secs(1);
-/// Nodes repeat their counts twice a second. One is waited for this long, and holds for as long.
-const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A process's knowledge of the time, which outlasts its replicas.
 #[derive(Default)]
@@ -48,7 +50,9 @@ impl Calendar {
     }
 
     /// Takes the clocks' time on an operator's word, and returns it. `None` if they give none.
-    pub fn confirm(&self) -> Option<CalendarTime> {
+    pub async fn confirm(&self) -> Option<CalendarTime> {
+        // The operator may just have set them, so no earlier reading may count.
+        tokio::time::sleep(ClockReadings::FRESH + LONGEST_STEP).await;
         let uptime = since_boot();
         self.reckoning.lock().as_mut()?.confirm(uptime).then_some(())?;
         self.has_changed.notify_one();
@@ -110,22 +114,14 @@ impl Duty {
     }
 }
 
-/// Whether other nodes may know the time, and so are worth waiting for.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Witnesses {
-    /// It is the only node.
-    None,
-    /// The ledger is new, so all nodes take their first count from the clocks.
-    OnceCounting,
-    Always,
-}
-
 /// Tells one replica the time.
 pub(crate) struct Timekeeper {
     calendar: Arc<Calendar>,
     duty: Duty,
     bulletins: Bulletins,
     witnesses: Witnesses,
+    /// Whether it waits for other nodes, and so not for the clocks.
+    awaits_nodes: bool,
     /// What the replica was last told, if anything.
     told: Option<Option<RangeInclusive<CalendarTime>>>,
     looked_at: Option<Duration>,
@@ -133,11 +129,12 @@ pub(crate) struct Timekeeper {
 }
 
 impl Timekeeper {
+    /// `nodes` are all of the ledger's.
     pub fn new(
         calendar: Arc<Calendar>,
         duty: Duty,
         (folder, store): (&Path, &CheckpointStore),
-        (bulletins, witnesses): (Bulletins, Witnesses),
+        (bulletins, nodes): (Bulletins, impl Iterator<Item = NodeId>),
     ) -> Timekeeper {
         calendar.is_awaited.store(false, Relaxed);
         let _noting = (duty != Duty::None).then(|| {
@@ -145,7 +142,9 @@ impl Timekeeper {
             calendar.reckoning.lock().get_or_insert_with(resume);
             AbortOnDropHandle::new(tokio::spawn(boot_time::keep(calendar.clone(), folder.into())))
         });
-        Timekeeper { calendar, duty, bulletins, witnesses, told: None, looked_at: None, _noting }
+        let witnesses = Witnesses::new(bulletins.own, nodes);
+        let (awaits_nodes, told, looked_at) = Default::default();
+        Timekeeper { calendar, duty, bulletins, witnesses, awaits_nodes, told, looked_at, _noting }
     }
 
     /// The input that the replica needs, if the calendar has moved. Its latest time is no earlier than
@@ -161,21 +160,19 @@ impl Timekeeper {
         }
         let count = self.calendar.count(since_boot());
         let time = count.map(|count| in_millis(count.surely_come())..=in_millis(count.time.latest));
-        self.calendar.is_awaited.store(time.is_none() && self.duty >= Duty::Dates, Relaxed);
+        let is_awaited = time.is_none() && self.duty >= Duty::Dates && !self.awaits_nodes;
+        self.calendar.is_awaited.store(is_awaited, Relaxed);
         (self.told.replace(time.clone()).as_ref() != Some(&time)).then_some(Input::Calendar(time))
     }
 
-    fn look(&self, order: &dyn Order) {
+    fn look(&mut self, order: &dyn Order) {
         let (uptime, clocks) = read_clocks(order);
-        let peers = self.peers();
+        let peers = self.witnesses.hear(&self.bulletins);
         let mut reckoning = self.calendar.reckoning.lock();
         let Some(reckoning) = reckoning.as_mut() else { return };
         let before = reckoning.count(uptime);
-        let patience = match self.witnesses {
-            Witnesses::None => Duration::ZERO,
-            Witnesses::OnceCounting if reckoning.knows_nothing() => Duration::ZERO,
-            Witnesses::OnceCounting | Witnesses::Always => PEER_PATIENCE,
-        };
+        let patience = self.witnesses.patience(reckoning.basis(), uptime);
+        self.awaits_nodes = patience == FOR_EVER;
         reckoning.look(uptime, &clocks, &peers, patience);
         let after = reckoning.count(uptime);
         let is_as_before = before.zip(after).is_some_and(|(before, after)| {
@@ -188,17 +185,10 @@ impl Timekeeper {
             time: count.time.earliest,
             unconfirmed: count.unconfirmed,
         };
-        self.bulletins.amend(|notice| notice.counted = after.map(counted));
-    }
-
-    fn peers(&self) -> Vec<Count> {
-        let counts = self.bulletins.notices().into_values().filter_map(|(heard_at, notice)| {
-            let age = Some(heard_at.elapsed()).filter(|age| *age < PEER_PATIENCE)?;
-            let CountedTime { time, unconfirmed } = notice.counted?;
-            let earliest = time + age;
-            Some(Count { time: TimeBounds { earliest, latest: earliest + IDLE_POLL }, unconfirmed })
+        self.bulletins.amend(|notice| {
+            notice.counted = after.map(counted);
+            notice.time_basis = reckoning.basis();
         });
-        counts.collect()
     }
 
     /// How soon to poll again, even if the replica has nothing to do.
@@ -259,13 +249,15 @@ mod tests {
         }
     }
 
-    fn is_told_the_time(reckoning: Reckoning, witnesses: Witnesses, servers: usize) -> bool {
+    fn is_told_the_time(reckoning: Reckoning, replicas: u8, servers: usize) -> bool {
+        let node = |replica| NodeId { shard: ShardId(0), replica };
         let calendar = Calendar { reckoning: Mutex::new(Some(reckoning)), ..Calendar::default() };
         let mut timekeeper = Timekeeper {
             calendar: Arc::new(calendar),
             duty: Duty::Dates,
-            bulletins: Bulletins::new(NodeId { shard: ShardId(0), replica: 0 }),
-            witnesses,
+            bulletins: Bulletins::new(node(0)),
+            witnesses: Witnesses::new(node(0), (0..replicas).map(node)),
+            awaits_nodes: false,
             told: None,
             looked_at: None,
             _noting: None,
@@ -278,19 +270,18 @@ mod tests {
 
     #[test]
     fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
-        let told = [0, 1, 2]
-            .map(|servers| is_told_the_time(Reckoning::default(), Witnesses::None, servers));
+        let told = [0, 1, 2].map(|servers| is_told_the_time(Reckoning::default(), 1, servers));
         assert_eq!(told, [false, false, true]);
     }
 
     #[test]
-    fn a_new_ledgers_node_takes_only_its_first_count_without_waiting_for_another() {
-        assert!(is_told_the_time(Reckoning::default(), Witnesses::OnceCounting, 3));
+    fn only_a_lone_node_decides_without_waiting_for_another() {
+        assert!(!is_told_the_time(Reckoning::default(), 2, 3));
         // All of the uptime has passed unseen, and the clocks are far behind the count.
         let time = TimeBounds { earliest: NOON * 2, latest: NOON * 2 };
         let count = Count { time, unconfirmed: Duration::ZERO };
         let unsure = || Reckoning::resuming(count, Some(Duration::ZERO));
-        assert!(!is_told_the_time(unsure(), Witnesses::OnceCounting, 3));
-        assert!(is_told_the_time(unsure(), Witnesses::None, 3));
+        assert!(!is_told_the_time(unsure(), 2, 3));
+        assert!(is_told_the_time(unsure(), 1, 3));
     }
 }

@@ -67,3 +67,6 @@ kind. `checkpoint_store/copies.rs` covers rivals, and writes that fail halfway.
 since it may have no right to write. So a writer's retry found its own copy, and reported no failure. An export whose store took no
 parts then waited for ever. A process now remembers the originals that it has failed to write, and reads of those fail until they are
 back. The two tests `an_export_that_cannot_…_fails` showed it.
+
+**An idle ledger asked its store a third more often,** since every poll for a document that is absent also asks for its copy. The cluster simulator's
+`--zones --native` broke its bound on that in six of eight seeds. Most were the log servers' polls for their next record. Four of five of those now ask for the original alone.

@@ -59,6 +59,11 @@ impl CheckpointStore {
         Ok(self.objects.get(&revision_path(revision.saturating_add(1))).await?.is_some())
     }
 
+    /// The same in one request, which misses a revision whose original is lost or not yet written.
+    pub async fn log_servers_seem_changed_since(&self, revision: u64) -> Result<bool> {
+        Ok(self.objects.once().get(&revision_path(revision.saturating_add(1))).await?.is_some())
+    }
+
     /// Marks the order log as created on these servers, unless somebody has.
     pub async fn mark_order_log(&self, servers: &LogServers) -> Result<()> {
         self.objects.create(ORDER_LOG, document::encode(servers)).await.map(drop)

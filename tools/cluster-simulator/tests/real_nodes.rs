@@ -145,6 +145,12 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 }
 
 #[test]
+fn an_idle_ledger_asks_its_store_hardly_anything() {
+    let text = simulate(&["200..208", "--zones", "--native"]);
+    expect_paths(&text, &["idle ledgers measured"], 1);
+}
+
+#[test]
 fn no_record_is_lost_while_log_servers_change_and_the_store_moves_beside_a_dropped_voter() {
     let text = simulate(&["0..24", "--change-log", "--change-lanes"]);
     let paths = [

@@ -27,6 +27,8 @@ const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 /// A request that has just passed the fence gets this long to take effect. Otherwise the next try
 /// could miss the lane that it founds, and found that lane again on the new servers.
 const LAST_REQUEST_PATIENCE: Duration = Duration::from_secs(5);
+/// Reading the whole record of the log servers takes three requests, so the polls in between make one.
+const READ_WHOLE_EVERY: Duration = Duration::from_secs(9);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const OVERTAKEN: &str = "another `order-log apply` has begun since this one did, so this one has \
@@ -47,10 +49,17 @@ pub async fn follow_servers(
     configure: impl Fn(Option<Vec<Member>>),
 ) -> Infallible {
     let mut poller = store.poller();
+    let mut last_read: Option<(u64, Instant)> = None;
     loop {
-        match store.log_servers().await {
-            Ok(servers) => configure(servers.map(|servers| members(&servers.update(listed)))),
-            Err(_) => poller.repeat(),
+        if let Some((revision, _)) = last_read.filter(|(_, at)| at.elapsed() < READ_WHOLE_EVERY)
+            && matches!(store.log_servers_seem_changed_since(revision).await, Ok(false))
+        {
+            poller.repeat();
+        } else if let Ok(servers) = store.log_servers().await {
+            last_read = servers.as_ref().map(|servers| (servers.revision, Instant::now()));
+            configure(servers.map(|servers| members(&servers.update(listed))));
+        } else {
+            poller.repeat();
         }
         poller.next(FOLLOW_EVERY).await;
     }

@@ -743,3 +743,25 @@ Three more changes came with the mending, and that reader has not seen them.
 | The judge `outcomes` compares a look-up after `id_reused` with the id's first recorded result. | It used the model's result, which lacks `payment`, so it failed on right answers. After a restore, it leaves out such refusals from the lost epochs. |
 | `a_ledger_in_an_older_format_is_refused_and_left_as_it_is` deletes `copies/`, and demands that none is made. | Format 1 had no second copies. Beside a whole copy, the forged file was only a damaged one, and was put back. |
 | `a_ledger_leaves_its_kafka_…` kills the old broker, controller and log server before the move. | It had left the whole old cluster running, though the move needs only its store. |
+
+A second model, which wrote none of them, read those three and the later changes up to 61b87ddd. It ran nothing.
+
+| change | verdict |
+| --- | --- |
+| The simulated broker creates nothing in a dry run (467ba4fa, after a seed had stalled). | Stricter. The mock was wrong, since Kafka honours `validate_only`. No limit or seed changed, and every run now demands a topic's note before the topic. |
+| `check_date` allows 1 ms a second under `--slow-clocks`, and a test runs that mode (d6e3c1c5). | Stricter than the 6 s, and the rule's own bound. One leap of any uptime still gives all nodes 6 s for the rest of the run, in about one seed in ten. **The manual's promise is weaker:** no result is dated before its event only while the clocks are right, and a step of under 5 s raises no alert. |
+| That mode sends `Idempotency-Time` (27856dab, after seed 16 had run a request twice). | Accepted. It is the other modes' workload, with the same draws, and the manual lets a leap shorten the window. But it says by a minute at most, and **nothing records that seed 16 stayed within that.** |
+| That mode accepts a 400 for a time that is ahead (the same). | **Looser than it needs to be.** Any such 400 passes once the clocks have first been set back, even by 300 ms, and after they are right again. Only a time that is over 30 s ahead may get one. A refused request must still have no effect. |
+| The judge `outcomes` takes the id's first recorded result. | Stricter. It compares every member, fails if there is no first result, and `serial` holds that result to the model. |
+| `up_to` drops look-ups after `id_reused` from lost epochs. | **A little looser than it needs to be.** It also drops those whose first result was restored, which could be judged. |
+| The judge `never_skipped`, the shift of 2^32, the sink's 30 seeds and the arbiter's rollback | They mend what the first reading found. |
+| `a_ledger_leaves_its_kafka_…` kills the old servers. | Stricter. |
+| `a_ledger_in_an_older_format_is_refused_…` and `an_export_that_cannot_note_its_build_fails` remove second copies. | As strict. Each restores the fault that its name describes, and keeps its assertions. The first adds one. |
+| `changed_logic_is_refused_by_an_idle_cluster_…` waits for an exit, where it waited for an exit or readiness (1a76051a). | **Loosened after it had failed, on a guess that proved wrong.** The fault was real, and 70b442d2 mends it, but the longer wait stayed. A refused build may now be ready on every node first, though a deploy goes by readiness. One node's refusal is enough, so the old fault would show only by a race. The first wait has since been put back. |
+| `divergence/{replay,rollouts,timers}` run `version hotfix`. | As strict, or stricter: a checkpoint that was asked for must now lift no refusal. |
+| `backup/{moves,takeovers,settings}` | Stricter. An expected failure must now pass in both directions, `--no-other-takeover` must not override a takeover that can be seen, and `settings` only gains tests. |
+| Only large reads of old ledgers are retried after a 429, and the check fails if a known suite has not run. | Stricter, and what the first reading asked for. |
+| Future archives leave out `boot-time`. | Accepted, though no archive will then show that a later release reads that note. |
+| The SQL generator's keys and filters cannot fail. | Accepted. PostgreSQL's answer depends on its plan, and the crate's README states that difference. |
+| The SQL generator's loops are short. | **It hides a difference that the README omits.** An event is `too_large` beyond 100,000 passes, where PostgreSQL goes on. So it is beyond 1,000 rows in a scan, even if the loop exits early, 1,000 digits, a text of 1 MiB or the year 9999. `an_event_is_too_large_just_beyond_each_limit` tests all five, but the README's table had none. It has them now. |
+| The SQL tests' PostgreSQL has the C locale, generic plans and no sequential scans. | **The README does not say so.** Another collation orders text differently. A custom plan folds variables, so it can fail in an arm of `CASE` that no row takes, outside any `WHERE`. It does now. |

@@ -70,3 +70,14 @@ A model judged each of these. No stricter check showed a bug of the ledger. Anot
 | Tests that fail on a starved machine | Not begun. [The earlier record](../runs/unexplained-failures.md) stands, including the 6 MiB by which `heavy` kept its bound. |
 | `simulate 149 --indexes --reconfigure --resends` stalled on catching up, at 07029435. | The check was wrong. Every replica finished an epoch at least every 15.3 s, but the fastest drew ahead in 16 slow epochs that were ordered already. Those are now owed from the start. The seed takes the same course, and passes. |
 | New: seeds 16, 18, 27 and 44 of `--native --without-faults` got `REQUEST_TIMED_OUT`. | The check was wrong. In 27 and 44, a reconfiguration stopped epochs for 2.6 and 2.3 s, and 2 s are a stall. In 16 and 18, a node's clock had just leapt by a year. That answer is now excused from a switch's approval until 5 s after it, and for 5 s after a leap. Seeds 0 to 47 pass. |
+
+## Open after the cures for files and clocks
+
+Nobody has begun these.
+
+- Seed 16 of `--slow-clocks` ran a request twice, while that mode sent no `Idempotency-Time` (the parent of 27856dab). A leap of the uptime may shorten the
+  window by a minute. Nobody has checked that the retry's age was within that, and if it was not, this is a bug.
+- That mode accepts any 400 for a time that is ahead, and `up_to` in `restores.py` drops more look-ups than it must.
+- A node whose count is over 4 days old may hold timers after all machines reboot, if it starts first. This was found by reading.
+- Two voters that refuse a store's ruling log no reason.
+- Starting over overrides `schemas = false`, `registry = false` and a shorter `tables` in the new file.

@@ -70,3 +70,6 @@ back. The two tests `an_export_that_cannot_…_fails` showed it.
 
 **An idle ledger asked its store a third more often,** since every poll for a document that is absent also asks for its copy. The cluster simulator's
 `--zones --native` broke its bound on that in six of eight seeds. Most were the log servers' polls for their next record. Four of five of those now ask for the original alone.
+
+**`backup verify` called a healthy backup damaged.** In the cluster simulator's `19 --backup --native`, a follower died between the two writes of a bundle of documents.
+Only a half-written point had been excused. Now a missing half counts only for a document that something names, since that is written afterwards.

@@ -17,7 +17,7 @@ use crate::log::log_folder;
 use crate::points::PointName;
 use crate::{Backup, Damage, Report, of_backup};
 
-const STRETCHES: &str = "stretches";
+pub(crate) const STRETCHES: &str = "stretches";
 pub(crate) const REACHES: &str = "reach";
 /// Far more than a follower has under way, so the chain has no hole before that many from its end.
 const CHUNKS_IN_DOUBT: usize = 128;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ledgerline_checkpoints::DataFile;
 use ledgerline_checkpoints::topics::FollowedLinks;
+use ledgerline_checkpoints::{CheckpointStoreError, DataFile};
 use ledgerline_protocol::{Build, Epoch};
 use serde::de::IgnoredAny;
 
@@ -17,13 +17,16 @@ use crate::log::chunk_path;
 use crate::points::{INDEXES_AT_ONCE, POINTS, PointName, documents_paths};
 use crate::settings::SETTINGS;
 use crate::standing::STANDING;
-use crate::stretches::{Reach, reach_path};
+use crate::stretches::{REACHES, Reach, STRETCHES, reach_path, stretch_path};
 use crate::{Backup, Damage, FILES_AT_ONCE, ROOT, Root, SPARE_ROOT, Span, of_backup};
 
 /// So many points may be written while one follower copies a checkpoint.
 const RIVAL_POINTS: usize = 4;
 /// A follower takes less than this from one copy of a document to the other.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
+/// How the paths begin of the documents that a follower writes before a point or a chunk names them.
+const WRITTEN_BEFORE_NAMED: [&str; 8] =
+    [ROOT, POINTS, "documents/", STRETCHES, REACHES, SETTINGS, STANDING, KEEP];
 
 /// What reading a whole backup has shown.
 #[derive(Default)]
@@ -47,6 +50,8 @@ struct Check<'a> {
     findings: Findings,
     files: HashSet<String>,
     documents: HashSet<u64>,
+    /// What is missing of documents that may be half written, by path. It counts once something names them.
+    halves: HashMap<String, CheckpointStoreError>,
     indexes: HashMap<u64, Bytes>,
     links: FollowedLinks,
 }
@@ -54,8 +59,8 @@ struct Check<'a> {
 impl Backup {
     /// Reads every file that some moment needs. It fails only if the store does.
     pub async fn verify(&self) -> Result<Findings> {
-        let (findings, files, documents, indexes, links) = Default::default();
-        let mut check = Check { backup: self, findings, files, documents, indexes, links };
+        let (findings, files, documents, halves, indexes, links) = Default::default();
+        let mut check = Check { backup: self, findings, files, documents, halves, indexes, links };
         check.catalog().await?;
         let spans = check.note(self.spans().await)?.unwrap_or_default();
         for span in &spans {
@@ -83,6 +88,11 @@ impl Check<'_> {
         for path in [ROOT].into_iter().chain(has_spare.then_some(SPARE_ROOT)) {
             self.note(backup.files.read::<Root>(path).await.map_err(Into::into))?;
         }
+        self.copies().await?;
+        if !points.is_empty() {
+            self.demand_both(ROOT)?;
+            self.demand_both(SPARE_ROOT)?;
+        }
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
             let point = self.note(backup.point(newest).await)?;
@@ -93,6 +103,7 @@ impl Check<'_> {
                     .extend(point.has_standing.then_some([STANDING, KEEP]).into_iter().flatten());
             }
             for path in documents {
+                self.demand_both(path)?;
                 self.note(backup.files.read::<IgnoredAny>(path).await.map_err(Into::into))?;
             }
             expected = point.map_or_else(Vec::new, |point| point.kept);
@@ -100,6 +111,10 @@ impl Check<'_> {
         let used = BTreeSet::from_iter(points.iter().map(|point| point.stretch));
         for number in &used | &backup.stretches().await?.into_iter().collect() {
             self.note(backup.stretch(number).await)?;
+            if used.contains(&number) {
+                self.demand_both(&stretch_path(number))?;
+                self.demand_both(&reach_path(number))?;
+            }
             let reach = backup.files.read::<Reach>(&reach_path(number)).await;
             if used.contains(&number) || reach.is_ok() {
                 let named = self.note(reach.map_err(Into::into))?.and_then(|reach| reach.point);
@@ -107,7 +122,9 @@ impl Check<'_> {
                 expected.extend(named.filter(|name| Some(name) >= points.last()));
             }
         }
-        self.copies(&expected).await?;
+        for name in &expected {
+            self.demand_both(&name.path())?;
+        }
         // A follower may have written one since they were listed.
         let now = backup.points().await?;
         for lost in expected.iter().filter(|it| !points.contains(it) && !now.contains(it)) {
@@ -118,8 +135,8 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// Looks at both copies of each document. `expected` are the points that later documents name.
-    async fn copies(&mut self, expected: &[PointName]) -> Result<()> {
+    /// Looks at both copies of each document.
+    async fn copies(&mut self) -> Result<()> {
         let files = &self.backup.files;
         // A backup that only earlier releases have followed has no copies.
         if !files.has_copy(ROOT).await? && !files.has_copy(SPARE_ROOT).await? {
@@ -134,13 +151,21 @@ impl Check<'_> {
             flaws.retain(|(path, _)| first.contains(path));
         }
         for (path, error) in flaws {
-            // A follower that was killed may have half written or half deleted any other point.
-            let is_named = expected.iter().any(|name| name.path() == path);
-            if is_named || !path.starts_with(POINTS) || !error.is_missing() {
+            // A follower that was killed may have half written or half deleted what nothing names.
+            let is_followers = WRITTEN_BEFORE_NAMED.iter().any(|start| path.starts_with(start));
+            if is_followers && error.is_missing() {
+                self.halves.insert(path, error);
+            } else {
                 self.note::<()>(Err(error.into()))?;
             }
         }
         Ok(())
+    }
+
+    /// Something names this document, so it was once written whole.
+    fn demand_both(&mut self, path: &str) -> Result<()> {
+        let half = self.halves.remove(path);
+        self.note(half.map_or(Ok(()), |error| Err(error.into()))).map(drop)
     }
 
     /// Whether the writer of a recent point has kept a newer one, but not this one. A second follower may
@@ -235,6 +260,7 @@ impl Check<'_> {
         if self.documents.insert(checksum) {
             let copies = 1 + usize::from(self.backup.root.has_spares);
             for path in &documents_paths(checksum)[..copies] {
+                self.demand_both(path)?;
                 self.note(self.backup.checked(path, checksum).await)?;
             }
         }

@@ -48,6 +48,18 @@ fn verify_names_each_file_that_is_missing_or_damaged_and_no_restore_is_wrong() {
 }
 
 #[test]
+fn a_document_that_a_killed_follower_half_wrote_is_no_damage() {
+    let site = Site::new();
+    small_backup(&site, &Traffic::new());
+    let copies = site.path("backup/copies");
+    let whole = fs::read(copies.join("stretches/000000.json")).unwrap();
+    for unnamed in ["documents/0000000000000001.json", "stretches/000001.json"] {
+        fs::write(copies.join(unnamed), &whole).unwrap();
+    }
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+}
+
+#[test]
 fn a_restore_goes_back_to_an_earlier_checkpoint_if_the_nearest_is_damaged() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let last = small_backup(&site, &traffic);

@@ -45,6 +45,9 @@ A new or restored ledger has no earlier count at all, and an operator has just s
 down. The clocks are followed. Their later correction is a leap, which is not, so no timer fires early unless an operator confirms it.
 
 **A lone node's leap of the uptime from a pause, while its clocks are far behind.** Neither source is left to check the other, and it counts on.
+But it drops an unseen span of over 4 days if the clocks lie before it, as a date in the future cannot be taken back. The simulator's seed 2 showed
+that, with a lone node's results dated a year ahead. The cost: a node that really was stopped for so long, while its clocks went back by still more,
+is late by that span. It raises the alert, and needs `clocks confirm` once the clocks are right.
 
 ## Backups
 

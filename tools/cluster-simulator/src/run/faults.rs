@@ -172,6 +172,7 @@ impl World {
             });
         }
         if !is_over {
+            self.witness.say(format_args!("=== all clocks are set back by {step:?}"));
             self.note("clocks set back");
             after(millis(500), move |world| world.set_clocks_back(step, end));
         }

@@ -176,7 +176,11 @@ impl Reckoning {
                 let mut witnesses = peers.iter().map(|peer| peer.time).chain([shown]);
                 let time =
                     witnesses.find(|&time| !self.unwatched.is_zero() && unseen.is_near(time));
-                Some(Count { time: time.unwrap_or(count.time), ..count })
+                // Nothing bears out a span of days. A date in the future could never be taken back.
+                let is_doubted = self.unwatched > LONGEST_OUTAGE && shown.latest < earliest;
+                let latest = count.time.latest.saturating_sub(self.unwatched);
+                let own = if is_doubted { TimeBounds { earliest, latest } } else { count.time };
+                Some(Count { time: time.unwrap_or(own), ..count })
             }
             _ if !peers.is_empty() => earliest_of(peers),
             _ if !has_waited => None,

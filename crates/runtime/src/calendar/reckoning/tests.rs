@@ -135,6 +135,8 @@ const TABLE: &[(&str, &[Step], Outcome)] = &[
     ("... in which the uptime drifted", &[Clocks(&[-200]), Restart(30 * DAY), RIGHT], Right),
     ("the uptime leaps", &[RIGHT, UptimeLeap(DAY), RIGHT], Right),
     ("... while the clocks are behind", &[RIGHT, UptimeLeap(DAY), Peer(&[-HOUR], 0)], RightWithAlert),
+    // The second of the last step is dropped with the leap.
+    ("... by days, and it is alone", &[RIGHT, UptimeLeap(365 * DAY), BEHIND], Off(-1, true)),
     ("it has not, says a node", &[RIGHT, Pause(DAY), Peer(&[-HOUR], 0)], RightWithAlert),
     ("the clock was wrong from the first", &[BEHIND, RIGHT], Off(-HOUR, true)),
     ("... and an operator confirms", &[BEHIND, RIGHT, Confirm], Right),

@@ -112,6 +112,7 @@ async fn do_without_replicas(scenario: &'static Scenario) {
     world(World::settle_doubts);
     let (lost, remedies) =
         world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
+    world(|world| correct_clock_if_undecidable(world, &lost));
     let giving_up = tokio::spawn(operator::go_on_without_replicas(lost.clone()));
     world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
     // A lane of five copies is added only on four servers or more, so that is owed once they are back.
@@ -136,6 +137,21 @@ async fn do_without_replicas(scenario: &'static Scenario) {
             world.plan(span, |world| world.post_request(1));
         }
     });
+}
+
+/// A node without a count of the time waits while it hears only two clocks that disagree, and the manual
+/// says to correct one. No node need have a count before the first event has run.
+fn correct_clock_if_undecidable(world: &mut World, lost: &[usize]) {
+    let Some(number) = world.scenario.wrong_clock else { return };
+    let wrong = number % world.machines.len();
+    let is_log_server = |index: &usize| *index < world.scenario.log_servers;
+    let is_tied = is_log_server(&wrong) && !lost.contains(&wrong) && lost.iter().any(is_log_server);
+    if is_tied && world.witness.events_run() == 0 {
+        world.witness.say(format_args!("=== the wrong clock is corrected"));
+        os::with_machine(world.machines[wrong].id, |machine| {
+            machine.wall_clock_lead = Duration::ZERO
+        });
+    }
 }
 
 async fn finish(scenario: &'static Scenario) {

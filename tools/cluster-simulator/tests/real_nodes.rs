@@ -13,15 +13,14 @@ fn simulate(arguments: &[&str]) -> String {
     text.into()
 }
 
-/// How often a path was taken, in all the runs whose output `text` holds.
-fn count_of(text: &str, path: &str) -> u64 {
-    text.lines().filter_map(|line| line.strip_suffix(path)?.trim().parse::<u64>().ok()).sum()
+fn count_of(text: &str, path: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_suffix(path)?.trim().parse().ok())
 }
 
 fn expect_paths(text: &str, paths: &[&str], least: u64) {
     for what in paths {
         let count = count_of(text, what);
-        assert!(count >= least, "the seeds show `{what}` only {count} times");
+        assert!(count >= Some(least), "the seeds show `{what}` only {count:?} times");
     }
 }
 
@@ -56,18 +55,17 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "state stores reopened",
         "state syncs",
         "tables that left RocksDB",
-        "tables that turned to inserts",
         "tables written out",
         "twins",
         "unsynced writes lost",
         "versions activated",
     ];
     expect_paths(&text, &rare_paths, 10);
-}
 
-#[test]
-fn every_promise_holds_for_real_nodes_under_faults_for_200_more_seeds() {
-    simulate(&["200..400"]);
+    // This path is too rare for 200 seeds to show it ten times.
+    let (path, texts) = ("tables that turned to inserts", [text, simulate(&["200..400"])]);
+    let count: u64 = texts.iter().filter_map(|text| count_of(text, path)).sum();
+    assert!(count >= 10, "the seeds show `{path}` only {count} times");
 }
 
 #[test]
@@ -165,11 +163,14 @@ fn no_record_is_lost_while_log_servers_change_and_the_store_moves_beside_a_dropp
 #[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
     for mode in ["--pages", "--native", "--change-lanes"] {
-        let first = simulate(&["0..20", "--backup", mode]);
-        expect_paths(&first, &["moments restored", "followers killed", "followers overtaken"], 5);
-        let text = first + &simulate(&["20..50", "--backup", mode]);
+        // Only about one seed in three has a follower overtaken, and every change draws them anew.
+        let text = simulate(&["0..50", "--backup", mode]);
         expect_paths(&text, &["moments restored", "followers killed"], 13);
-        expect_paths(&text, &["leases waited out", "returns after a fence"], 5);
+        expect_paths(
+            &text,
+            &["followers overtaken", "leases waited out", "returns after a fence"],
+            5,
+        );
     }
 }
 

@@ -165,7 +165,7 @@ impl World {
     fn set_clocks_back(&mut self, step: Duration, end: Duration) {
         let is_over = os::now() >= end;
         // A new ledger believes the clocks, as it has nothing to check them by.
-        if !is_over && self.witness.events_run() == 0 {
+        if !is_over && self.history.newest_epoch().0 == 0 {
             return after(millis(100), move |world| world.set_clocks_back(step, end));
         }
         self.clocks_set_back_at.get_or_insert(os::now());

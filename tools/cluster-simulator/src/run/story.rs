@@ -140,13 +140,14 @@ async fn do_without_replicas(scenario: &'static Scenario) {
 }
 
 /// A node without a count of the time waits while it hears only two clocks that disagree, and the manual
-/// says to correct one. No node need have a count before the first event has run.
+/// says to correct one. No node need have a count before the first result.
 fn correct_clock_if_undecidable(world: &mut World, lost: &[usize]) {
     let Some(number) = world.scenario.wrong_clock else { return };
     let wrong = number % world.machines.len();
-    let is_log_server = |index: &usize| *index < world.scenario.log_servers;
-    let is_tied = is_log_server(&wrong) && !lost.contains(&wrong) && lost.iter().any(is_log_server);
-    if is_tied && world.witness.events_run() == 0 {
+    let left =
+        Vec::from_iter((0..world.scenario.log_servers).filter(|index| !lost.contains(index)));
+    let is_tied = left.len() == 2 && left.contains(&wrong);
+    if is_tied && world.history.newest_epoch().0 == 0 {
         world.witness.say(format_args!("=== the wrong clock is corrected"));
         os::with_machine(world.machines[wrong].id, |machine| {
             machine.wall_clock_lead = Duration::ZERO

@@ -765,3 +765,10 @@ A second model, which wrote none of them, read those three and the later changes
 | The SQL generator's keys and filters cannot fail. | Accepted. PostgreSQL's answer depends on its plan, and the crate's README states that difference. |
 | The SQL generator's loops are short. | **It hides a difference that the README omits.** An event is `too_large` beyond 100,000 passes, where PostgreSQL goes on. So it is beyond 1,000 rows in a scan, even if the loop exits early, 1,000 digits, a text of 1 MiB or the year 9999. `an_event_is_too_large_just_beyond_each_limit` tests all five, but the README's table had none. It has them now. |
 | The SQL tests' PostgreSQL has the C locale, generic plans and no sequential scans. | **The README does not say so.** Another collation orders text differently. A custom plan folds variables, so it can fail in an arm of `CASE` that no row takes, outside any `WHERE`. It does now. |
+
+A third model read two changes to the cluster simulator, each made after seeds had failed. It found both old tests wrong by the manual.
+
+| change | verdict |
+| --- | --- |
+| The wrong clock is corrected if one of only two log servers has it, before the first result. Seeds 18 of `--native --small-limits`, and 27 and 33 of `--change-lanes`, had stalled. | A node without a count waits there by design. The first form also struck later, and with more servers. It was narrowed as the reader asked. |
+| `--slow-clocks` begins after the first result. Seeds 10 and 35 had dated results early. | A new ledger must believe its clocks. The first form went by a counter that only one mode keeps, and so never began. It now goes by the results. |

@@ -51,8 +51,10 @@ The latter was a race in the test harness, which now waits until the broker has 
 - **Caching Python's environments.** All of Python took under 5 CPU-minutes.
 - **Rotating the sample of planted bugs.** Every change redraws the simulators' seeds, and nobody has measured how surely each bug that can be drawn is caught.
 
+A whole run beside other builds took 2,138 s, of which the build took 582. The simulators used 275 CPU-minutes, and not 190.
+
 ## Coverage
 
-`real_nodes` again demands ten tables that turn to inserts in its first 200 seeds, and five overtaken followers in the first 20 of each mode.
-The seeds that were added meanwhile still run. At d14b8c39 the counts were 12, and 6 with `--native`. Earlier ones were 8 to 19, and about 6 to 10. So a change that redraws the seeds can fail either demand.
-Then make the simulator take that path more often.
+We tried to demand again ten tables that turn to inserts in the first 200 seeds of `real_nodes`, and five overtaken followers in the first 20 of each mode.
+Three builds gave 12, 9 and 8 of the former, and one gave 4 of the latter. So the demands stay spread over 400 and 50 seeds, until the simulator
+takes those paths more often.

@@ -112,6 +112,10 @@ pub fn outlast_a_restore(site: &Site) {
     site.start_postgres();
     let _sink = site.spawn(&site.sink());
     let follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    // A backup has no epoch from before its follower began.
+    eventually("the backup has begun", || {
+        site.run("backup list --from backup").ok().filter(|listed| listed.contains("It has epochs"))
+    });
     pay(site, 0, json!({}));
     let (shared, epoch) = (place_after(site, 1), await_equal_copy(site));
     let restore = format!("--from-backup backup --epoch {epoch}");

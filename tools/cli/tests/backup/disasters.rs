@@ -140,7 +140,10 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
         // An earlier try's files count towards the goal, so this one may have written none.
         (goal, kills) = (goal + 1, kills + u32::from(!written.is_subset(&ever_written)));
         ever_written.extend(written);
-        if site.path("new/loading").exists() && !site.path("new/checkpoints/ledger.json").exists() {
+        // The identity's second copy is written first, and counts from then on.
+        let identities = ["new/checkpoints/ledger.json", "new/checkpoints/copies/ledger.json"];
+        let has_identity = identities.iter().any(|path| site.path(path).exists());
+        if site.path("new/loading").exists() && !has_identity {
             site.refuses(&Site::serve_words("new", ""), "was interrupted");
         }
     }

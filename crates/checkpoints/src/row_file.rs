@@ -18,6 +18,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
+use ledgerline_protocol::saved;
+pub use ledgerline_protocol::saved::{Row, put_row, row_bytes, rows_in, take_lengths};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,82 +36,10 @@ const FILE_BYTES: usize = 16 << 20;
 /// attempt.
 const BLOCKS_BETWEEN_TRIES: u32 = 31;
 
-/// A stored key and its value, which is `None` for a deleted row.
-pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// Appends a row in the file's encoding.
-#[inline(always)]
-pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
-    match [key.len(), value.map_or(0, |value| value.len() + 1)] {
-        [key @ ..0x80, value @ ..0x80] => out.extend_from_slice(&[key as u8, value as u8]),
-        lengths => lengths.into_iter().for_each(|length| put_varint(out, length)),
-    }
-    out.extend_from_slice(key);
-    out.extend_from_slice(value.unwrap_or_default());
-}
-
-/// How many bytes [`put_row`] appends.
-#[inline]
-pub fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
-    let varint_bytes = |number: usize| (number | 1).ilog2() as usize / 7 + 1;
-    let value_bytes = value.map_or(1, |value| varint_bytes(value.len() + 1) + value.len());
-    varint_bytes(key.len()) + key.len() + value_bytes
-}
-
-/// Takes a row off the front of `input`. `None` at its end, or if what is there is not a row.
+/// Takes a row with a whole key off the front of `input`. `None` at its end, or if what is there is no such row.
 #[inline(always)]
 pub(crate) fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {
-    let mut rest = *input;
-    let (key_bytes, value_bytes) = take_lengths(&mut rest)?;
-    let key = rest.split_off(..key_bytes).filter(|key| key.len() >= KEY_PREFIX_BYTES)?;
-    let value = match value_bytes {
-        Some(bytes) => Some(rest.split_off(..bytes)?),
-        None => None,
-    };
-    *input = rest;
-    Some((key, value))
-}
-
-/// The rows of a buffer that [`put_row`] filled. It panics at anything else, which must never pass
-/// for the end.
-pub fn rows_in(mut encoded: &[u8]) -> impl Iterator<Item = Row<'_>> {
-    std::iter::from_fn(move || {
-        (!encoded.is_empty()).then(|| take_row(&mut encoded).expect("a buffer of rows is damaged"))
-    })
-}
-
-#[inline]
-fn put_varint(out: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
-
-/// Takes the lengths of a row's key and of its value, if it has one.
-#[inline(always)]
-pub(super) fn take_lengths(input: &mut &[u8]) -> Option<(usize, Option<usize>)> {
-    let (key_bytes, value_code) = match **input {
-        [key @ ..0x80, value @ ..0x80, ref rest @ ..] => {
-            *input = rest;
-            (key.into(), value.into())
-        }
-        _ => (take_varint(input)?, take_varint(input)?),
-    };
-    Some((key_bytes, value_code.checked_sub(1)))
-}
-
-fn take_varint(input: &mut &[u8]) -> Option<usize> {
-    let mut number = 0;
-    for shift in [0, 7, 14, 21] {
-        let byte = *input.split_off_first()?;
-        number |= usize::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
+    saved::take_row(input).filter(|(key, _)| key.len() >= KEY_PREFIX_BYTES)
 }
 
 /// The first eight bytes as a number: where two of these differ, they order as the bytes do.

@@ -1,0 +1,213 @@
+//! The rows that a shard has written between two checkpoints, in the form in which the engine hands
+//! them over and the checkpoint store keeps them. Nothing sorts them on the way.
+//!
+//! ```text
+//! block = row*       of one table and slot, so its keys lack the prefix that names those
+//! row   = varint(key length) varint(0 if deleted, else value length + 1) key value
+//! ```
+//!
+//! A key may come several times, and then its last row counts. The order and the repeats differ from
+//! replica to replica, so replicas compare a [sum of their writes](write_hash) and not these bytes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, SLOTS, TableId, slot_of, table_of};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Epoch, Spillable};
+
+/// A key and its stored value, which is `None` for a deleted row.
+pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// What one range of slots has written. Cloning copies no row.
+#[derive(Clone, Debug, Default)]
+pub struct SavedChanges {
+    /// The range.
+    pub slots: Range<u16>,
+    /// The tables that were written to, each once.
+    pub tables: Vec<TableChanges>,
+}
+
+/// One table's share of [`SavedChanges`].
+#[derive(Clone, Debug)]
+pub struct TableChanges {
+    /// Which one it is.
+    pub table: TableId,
+    /// The wrapping sum of each write's [`write_hash`]. It includes writes that a later one has
+    /// replaced, whether or not the blocks still hold them.
+    pub write_sum: u64,
+    /// How many rows the blocks hold, repeats included.
+    pub writes: usize,
+    /// Slots come in any order. Among the blocks of one slot, a later one overrides an earlier.
+    pub blocks: Vec<ChangeBlock>,
+}
+
+/// Some writes to one slot of a table, oldest first.
+#[derive(Clone, Debug)]
+pub struct ChangeBlock {
+    /// The slot.
+    pub slot: u16,
+    /// What [`put_row`] makes of each key without its first [`KEY_PREFIX_BYTES`], and its row.
+    pub rows: Spillable,
+}
+
+impl SavedChanges {
+    /// Copies the writes of one epoch, whose keys are whole and may be in any slot.
+    pub fn of<'a>(epoch: Epoch, writes: impl IntoIterator<Item = Row<'a>>) -> SavedChanges {
+        let mut tables = BTreeMap::<TableId, (TableChanges, BTreeMap<u16, Vec<u8>>)>::new();
+        for (key, row) in writes {
+            let table = table_of(key);
+            let empty = || (TableChanges::new(table), BTreeMap::new());
+            let (changes, slots) = tables.entry(table).or_insert_with(empty);
+            changes.write_sum = changes.write_sum.wrapping_add(write_hash(epoch, key, row));
+            changes.writes += 1;
+            put_row(slots.entry(slot_of(key)).or_default(), &key[KEY_PREFIX_BYTES..], row);
+        }
+        let tables = tables.into_values().map(|(changes, slots)| {
+            let blocks =
+                slots.into_iter().map(|(slot, rows)| ChangeBlock { slot, rows: rows.into() });
+            TableChanges { blocks: blocks.collect(), ..changes }
+        });
+        SavedChanges { slots: 0..SLOTS, tables: tables.collect() }
+    }
+}
+
+impl TableChanges {
+    /// No changes yet.
+    pub fn new(table: TableId) -> TableChanges {
+        TableChanges { table, write_sum: 0, writes: 0, blocks: Vec::new() }
+    }
+
+    /// The size of the blocks.
+    pub fn bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.rows.len() as u64).sum()
+    }
+}
+
+impl ChangeBlock {
+    /// Its rows, oldest first. The keys lack their [`key_prefix`].
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
+        self.rows.items(rows_in)
+    }
+}
+
+/// The bytes with which every key of a table and slot begins.
+#[inline]
+pub fn key_prefix(table: TableId, slot: u16) -> [u8; KEY_PREFIX_BYTES] {
+    let [high, low] = slot.to_be_bytes();
+    [table.0, high, low]
+}
+
+/// What one write adds to [`TableChanges::write_sum`]. `key` is whole. With the epoch in the hash, the
+/// sum also tells in which order a key's writes came.
+#[inline]
+pub fn write_hash(epoch: Epoch, key: &[u8], row: Option<&[u8]>) -> u64 {
+    let of_key = xxh3_64_with_seed(key, epoch.0);
+    row.map_or(of_key, |row| xxh3_64_with_seed(row, of_key))
+}
+
+/// Appends a row.
+#[inline(always)]
+pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
+    match [key.len(), value.map_or(0, |value| value.len() + 1)] {
+        [key @ ..0x80, value @ ..0x80] => out.extend_from_slice(&[key as u8, value as u8]),
+        lengths => lengths.into_iter().for_each(|length| put_varint(out, length)),
+    }
+    out.extend_from_slice(key);
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+/// How many bytes [`put_row`] appends.
+#[inline]
+pub fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
+    let varint_bytes = |number: usize| (number | 1).ilog2() as usize / 7 + 1;
+    let value_bytes = value.map_or(1, |value| varint_bytes(value.len() + 1) + value.len());
+    varint_bytes(key.len()) + key.len() + value_bytes
+}
+
+/// Takes a row off the front of `input`. `None` at its end, or if what is there is not a row.
+#[inline(always)]
+pub fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {
+    let mut rest = *input;
+    let (key_bytes, value_bytes) = take_lengths(&mut rest)?;
+    let key = rest.split_off(..key_bytes)?;
+    let value = match value_bytes {
+        Some(bytes) => Some(rest.split_off(..bytes)?),
+        None => None,
+    };
+    *input = rest;
+    Some((key, value))
+}
+
+/// The rows of a buffer that [`put_row`] filled. It panics at anything else, which must never pass
+/// for the end.
+pub fn rows_in(mut encoded: &[u8]) -> impl Iterator<Item = Row<'_>> + Clone {
+    std::iter::from_fn(move || {
+        (!encoded.is_empty()).then(|| take_row(&mut encoded).expect("a buffer of rows is damaged"))
+    })
+}
+
+/// Takes the lengths of a row's key and of its value, if it has one.
+#[inline(always)]
+pub fn take_lengths(input: &mut &[u8]) -> Option<(usize, Option<usize>)> {
+    let (key_bytes, value_code) = match **input {
+        [key @ ..0x80, value @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            (key.into(), value.into())
+        }
+        _ => (take_varint(input)?, take_varint(input)?),
+    };
+    Some((key_bytes, value_code.checked_sub(1)))
+}
+
+#[inline]
+fn put_varint(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn take_varint(input: &mut &[u8]) -> Option<usize> {
+    let mut number = 0;
+    for shift in [0, 7, 14, 21] {
+        let byte = *input.split_off_first()?;
+        number |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: &[u8] = &[1, 0, 7, b'k'];
+
+    #[test]
+    fn blocks_give_back_each_write_in_order() {
+        let large = [9; 300];
+        let writes: [Row; 4] =
+            [(KEY, Some(&large)), (&KEY[..3], Some(b"")), (KEY, None), (KEY, Some(b"last"))];
+        let changes = SavedChanges::of(Epoch(5), writes);
+        let [table] = &changes.tables[..] else { panic!("one table was written to") };
+        let [block] = &table.blocks[..] else { panic!("one slot was written to") };
+        assert_eq!(key_prefix(table.table, block.slot), KEY[..3]);
+        assert!(block.iter().eq(writes.map(|(key, row)| (&key[3..], row))));
+        let bytes: usize = block.iter().map(|(key, row)| row_bytes(key, row)).sum();
+        assert_eq!((table.writes, table.bytes()), (4, bytes as u64));
+    }
+
+    #[test]
+    fn the_sum_tells_the_order_of_a_keys_writes_and_a_deletion_from_an_empty_row() {
+        let sum = |first: Option<&[u8]>, second: Option<&[u8]>| {
+            write_hash(Epoch(1), KEY, first).wrapping_add(write_hash(Epoch(2), KEY, second))
+        };
+        assert_ne!(sum(Some(b"a"), Some(b"b")), sum(Some(b"b"), Some(b"a")));
+        assert_ne!(sum(Some(b"a"), None), sum(Some(b"a"), Some(b"")));
+    }
+}

@@ -54,6 +54,7 @@ mod decoded;
 pub mod erased;
 mod event;
 mod fields;
+mod frame;
 mod harness;
 mod index;
 mod key_range;

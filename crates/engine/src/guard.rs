@@ -6,17 +6,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use ledgerline_api::erased::{CalendarTime, LookUps, Metadata, Outcome, PackedKeys, StreamId};
+pub(crate) use ledgerline_api::erased::POISON;
+pub use ledgerline_api::erased::Ruling;
+use ledgerline_api::erased::{CalendarTime, LookUps, Metadata, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
 use serde::{Deserialize, Serialize};
-
-/// The outcome of an event that gets [`Ruling::Reject`]. Replays must give the same bytes for ever.
-pub(crate) const POISON: Outcome = Outcome::rejected(
-    "poison",
-    br#""detail":"the application hung or crashed on this event, and an operator rejected it""#,
-);
 
 /// Names one call of the application, the same on every replica and in every replay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,21 +89,16 @@ impl<'a> Call<'a> {
     }
 }
 
-/// What to do about a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ruling {
-    /// Make it.
-    Run,
-    /// Reject the event as `poison` instead. No replica may ever have let an outcome of it out.
-    Reject,
-    /// Give the whole job up, so that nothing that depends on the event happens in this replica.
-    Hold,
-}
-
 /// Watches the calls of one job, on its thread. It is asked twice an event, so it must be cheap.
 pub trait Guard {
     /// A call is about to be made.
     fn enter(&self, call: &Call) -> Ruling;
+
+    /// Says whether an event may be unpacked ahead of its turn, without its rows. If so, that call is
+    /// about to be made, and [`leave`](Self::leave) follows it.
+    fn enter_ahead(&self, _: &Call) -> bool {
+        false
+    }
 
     /// The call that got [`Ruling::Run`] has returned. Says whether anything may come of it. If
     /// not, the job is given up, as for [`Ruling::Hold`].
@@ -120,6 +111,10 @@ pub(crate) struct Unguarded;
 impl Guard for Unguarded {
     fn enter(&self, _: &Call) -> Ruling {
         Ruling::Run
+    }
+
+    fn enter_ahead(&self, _: &Call) -> bool {
+        true
     }
 
     fn leave(&self) -> bool {
@@ -165,7 +160,12 @@ impl Origin {
 
     #[inline]
     pub fn call_id(self, (epoch, lane): (Epoch, LaneId), kind: CallKind) -> CallId {
-        let position = u64::from(lane.0) * POSITIONS_PER_LANE as u64 + u64::from(self.place);
-        CallId { epoch, position, kind }
+        CallId { epoch, position: self.position(lane), kind }
+    }
+
+    /// The `position` of its result.
+    #[inline]
+    pub fn position(self, lane: LaneId) -> u64 {
+        u64::from(lane.0) * POSITIONS_PER_LANE as u64 + u64::from(self.place)
     }
 }

@@ -27,6 +27,8 @@ mod builds;
 mod context;
 mod exchange;
 mod executor;
+#[allow(dead_code, reason = "the schedulers are moving to it")]
+mod frames;
 mod groups;
 mod guard;
 mod io;

@@ -37,6 +37,10 @@ pub use crate::decimal::{
 };
 pub use crate::fields::unions::{field_mark, open_branch, open_only_record};
 pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
+pub use crate::frame::{
+    EventHead, Frame, FrameCall, FrameGuard, FrameSettings, Misfit, POISON, Progress, RowWrite,
+    Ruling, Slot, TableSet, Unguarded,
+};
 pub use crate::key_set::PackedKeys;
 pub use crate::numbers::{json_numbers, without_exponent};
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};

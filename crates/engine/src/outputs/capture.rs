@@ -60,16 +60,20 @@ impl Capture {
             return;
         }
         for (index, after) in effects.writes() {
-            let write = Write { key: effects.key(index), before: before(index), after };
-            let Some(table) = write.key.first().map(|_| table_of(write.key)) else { continue };
-            let renews = || {
-                setup.application.tables()[usize::from(table.0)].lifetime().is_some()
-                    && after.is_some()
-                    && !planted!("the-feed-misses-a-renewal")
-            };
-            if setup.layout.feed_of(table).is_some() && (write.is_change() || renews()) {
-                write.put(&mut self.0);
-            }
+            self.note_write(setup, Write { key: effects.key(index), before: before(index), after });
+        }
+    }
+
+    #[inline]
+    pub fn note_write(&mut self, setup: &Setup, write: Write) {
+        let Some(table) = write.key.first().map(|_| table_of(write.key)) else { return };
+        let renews = || {
+            setup.application.tables()[usize::from(table.0)].lifetime().is_some()
+                && write.after.is_some()
+                && !planted!("the-feed-misses-a-renewal")
+        };
+        if setup.layout.feed_of(table).is_some() && (write.is_change() || renews()) {
+            write.put(&mut self.0);
         }
     }
 

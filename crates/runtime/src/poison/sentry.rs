@@ -242,6 +242,17 @@ pub(super) struct Post<'a> {
 }
 
 impl Post<'_> {
+    /// Lets the watchdog and the handler of crashes see a call that is about to be made.
+    #[inline]
+    fn show(&self, call: &Call) {
+        let Post { sentry, slot, mark, .. } = self;
+        let glimpse = Glimpse::of(call);
+        mark.inspect(|mark| mark.set(glimpse, sentry.cases));
+        let words = slot.glimpse.iter().zip(glimpse.0);
+        words.for_each(|(word, value)| word.store(value, Relaxed));
+        slot.steps.store(slot.steps.load(Relaxed) + 1, Release);
+    }
+
     /// The call that the thread is in, if any.
     pub fn culprit(&self) -> Option<Suspect<'_>> {
         let is_calling = self.slot.steps.load(Acquire) % 2 == 1;
@@ -251,7 +262,7 @@ impl Post<'_> {
 
 impl Guard for Post<'_> {
     fn enter(&self, call: &Call) -> Ruling {
-        let Post { sentry, slot, mark, taken } = self;
+        let Post { sentry, taken, .. } = self;
         let ruling = match sentry.rulings.get(&call.id) {
             Some(Ruling::Hold) if sentry.precedes_suspect(call) => Ruling::Run,
             ruling => ruling.copied().unwrap_or(Ruling::Run),
@@ -261,16 +272,20 @@ impl Guard for Post<'_> {
                 if !call.attempt.is_some_and(|attempt| attempt.is_scout) {
                     sentry.tenure.samples.consider(call, &mut taken.borrow_mut());
                 }
-                let glimpse = Glimpse::of(call);
-                mark.inspect(|mark| mark.set(glimpse, sentry.cases));
-                let words = slot.glimpse.iter().zip(glimpse.0);
-                words.for_each(|(word, value)| word.store(value, Relaxed));
-                slot.steps.store(slot.steps.load(Relaxed) + 1, Release);
+                self.show(call);
             }
             Ruling::Hold => sentry.hold(call),
             Ruling::Reject => {}
         }
         ruling
+    }
+
+    fn enter_ahead(&self, call: &Call) -> bool {
+        let is_free = !self.sentry.has_ruling_on(call.id);
+        if is_free {
+            self.show(call);
+        }
+        is_free
     }
 
     fn leave(&self) -> bool {

@@ -209,3 +209,13 @@ fn an_event_with_the_wrong_slots_is_refused() {
     }
     assert_eq!((ledger.apply(&Unguarded), ledger.frame.applied()), (Progress::Done, 1));
 }
+
+#[test]
+fn other_threads_can_read_a_frame_that_has_run() {
+    let mut ledger = Ledger::new();
+    ledger.load(&Vec::from_iter(0..20));
+    assert_eq!(ledger.apply(&Unguarded), Progress::Done);
+    let (frame, digest) = (Arc::new(ledger.frame), |frame: &Frame| frame.digest(19));
+    let shared = frame.clone();
+    assert_eq!(std::thread::spawn(move || digest(&shared)).join().unwrap(), digest(&frame));
+}

@@ -1,5 +1,7 @@
 //! The steps of a frame that call the application.
 
+use std::sync::{Mutex, PoisonError};
+
 use super::values::Place;
 use super::{Frame, FrameCall, FrameGuard, POISON, Progress, Ruling, Write, narrow, widen};
 use crate::erased::{LookUps, Outcome, table_of};
@@ -16,14 +18,14 @@ impl Frame {
     pub fn prepare(&mut self, guard: &impl FrameGuard) -> Progress {
         for event in &mut self.events[self.ends.len()..] {
             let stream = &self.application.streams()[usize::from(event.head.stream.0)];
-            if !stream.parses_ahead() || event.parsed.is_some() {
+            if !stream.parses_ahead() || own(&mut event.parsed).is_some() {
                 continue;
             }
             let packed = &self.packed[widen(&event.packed)];
             let call =
                 FrameCall { head: &event.head, packed, is_ahead: true, keys: 0, row: &|_| None };
             if guard.enter(&call) == Ruling::Run {
-                event.parsed = stream.parse_ahead(packed);
+                *own(&mut event.parsed) = stream.parse_ahead(packed);
                 if !guard.leave() {
                     return Progress::Held;
                 }
@@ -72,7 +74,8 @@ impl Frame {
                 && (0..uses.len()).map(|key| place(key).bytes()).sum::<usize>()
                     > settings.transaction_bytes;
         let (stream, keys) = (event.head.stream, uses.len());
-        (effects.now, effects.parsed) = (settings.calendar, event.parsed.take());
+        let effects = own(effects);
+        (effects.now, effects.parsed) = (settings.calendar, own(&mut event.parsed).take());
         let call = FrameCall { head: &event.head, packed, is_ahead: false, keys, row: &row };
         match (!is_oversized).then(|| guard.enter(&call)) {
             Some(Ruling::Run) => {
@@ -90,8 +93,9 @@ impl Frame {
     #[inline]
     fn commit(&mut self) {
         let uses = &self.uses[widen(&self.events[self.ends.len()].uses)];
-        for (index, value) in self.effects.writes() {
-            let key = self.effects.key(index);
+        let effects = own(&mut self.effects);
+        for (index, value) in effects.writes() {
+            let key = effects.key(index);
             let row = &mut self.rows[uses[index].0 as usize];
             let after = value.map_or(Place::ABSENT, |value| self.values.add(value));
             let table = &self.application.tables()[usize::from(table_of(key).0)];
@@ -108,9 +112,14 @@ impl Frame {
             let key = narrow(start..self.written_keys.len());
             self.writes.push(Write { key, before, after, is_named: true });
         }
-        let outcome = self.effects.outcome().0;
+        let outcome = effects.outcome().0;
         self.produced_bytes += outcome.len();
         self.outcomes.extend_from_slice(outcome);
         self.ends.push((self.writes.len() as u32, narrow(0..self.outcomes.len()).end));
     }
+}
+
+#[inline]
+fn own<T>(unlocked: &mut Mutex<T>) -> &mut T {
+    unlocked.get_mut().unwrap_or_else(PoisonError::into_inner)
 }

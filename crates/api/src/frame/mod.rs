@@ -13,7 +13,7 @@ mod guard;
 mod values;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -135,7 +135,8 @@ pub struct Frame {
     /// For each event that has run, where its writes and its outcome end.
     ends: Vec<(u32, u32)>,
     produced_bytes: usize,
-    effects: Effects,
+    /// It is never locked. It only lets other threads read the rest of the frame.
+    effects: Mutex<Effects>,
 }
 
 struct Event {
@@ -143,7 +144,7 @@ struct Event {
     packed: Range<u32>,
     uses: Range<u32>,
     is_oversized: bool,
-    parsed: Option<ParsedEvent>,
+    parsed: Mutex<Option<ParsedEvent>>,
 }
 
 #[derive(Clone, Copy)]
@@ -177,7 +178,7 @@ impl Frame {
             outcomes: Vec::new(),
             ends: Vec::new(),
             produced_bytes: 0,
-            effects: Effects::default(),
+            effects: Mutex::default(),
         }
     }
 
@@ -240,7 +241,7 @@ impl Frame {
             packed: narrow(start..self.packed.len()),
             uses: narrow(first_use..self.uses.len()),
             is_oversized: false,
-            parsed: None,
+            parsed: Mutex::default(),
         });
         Ok(())
     }

@@ -61,7 +61,7 @@ pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::{OutputRecord, Results};
 pub use routes::StreamRoute;
-pub use saved::{ChangeBlock, SavedChanges, TableChanges};
+pub use saved::{SavedChanges, TableChanges};
 pub use scan::{Found, Page, Scan};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};

@@ -1,8 +1,8 @@
-//! The rows that a shard has written between two checkpoints, in the form in which the engine hands
-//! them over and the checkpoint store keeps them. Nothing sorts them on the way.
+//! The rows that a shard has written between two checkpoints, as the engine hands them over: in the
+//! order in which they were written.
 //!
 //! ```text
-//! block = row*       of one table and slot, so its keys lack the prefix that names those
+//! block = row*
 //! row   = varint(key length) varint(0 if deleted, else value length + 1) key value
 //! ```
 //!
@@ -12,12 +12,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, SLOTS, TableId, slot_of, table_of};
+use ledgerline_api::erased::{SLOTS, TableId, table_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Epoch, Spillable};
 
-/// A key and its stored value, which is `None` for a deleted row.
+/// A stored key and its value, which is `None` for a deleted row.
 pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// What one range of slots has written. Cloning copies no row.
@@ -39,36 +39,25 @@ pub struct TableChanges {
     pub write_sum: u64,
     /// How many rows the blocks hold, repeats included.
     pub writes: usize,
-    /// Slots come in any order. Among the blocks of one slot, a later one overrides an earlier.
-    pub blocks: Vec<ChangeBlock>,
-}
-
-/// Some writes to one slot of a table, oldest first.
-#[derive(Clone, Debug)]
-pub struct ChangeBlock {
-    /// The slot.
-    pub slot: u16,
-    /// What [`put_row`] makes of each key without its first [`KEY_PREFIX_BYTES`], and its row.
-    pub rows: Spillable,
+    /// What [`put_row`] has made of the writes, oldest first. No row spans two blocks.
+    pub blocks: Vec<Spillable>,
 }
 
 impl SavedChanges {
-    /// Copies the writes of one epoch, whose keys are whole and may be in any slot.
+    /// Copies the writes of one epoch, which may be in any slot.
     pub fn of<'a>(epoch: Epoch, writes: impl IntoIterator<Item = Row<'a>>) -> SavedChanges {
-        let mut tables = BTreeMap::<TableId, (TableChanges, BTreeMap<u16, Vec<u8>>)>::new();
+        let mut tables = BTreeMap::<TableId, (TableChanges, Vec<u8>)>::new();
         for (key, row) in writes {
             let table = table_of(key);
-            let empty = || (TableChanges::new(table), BTreeMap::new());
-            let (changes, slots) = tables.entry(table).or_insert_with(empty);
+            let empty = || (TableChanges::new(table), Vec::new());
+            let (changes, block) = tables.entry(table).or_insert_with(empty);
             changes.write_sum = changes.write_sum.wrapping_add(write_hash(epoch, key, row));
             changes.writes += 1;
-            put_row(slots.entry(slot_of(key)).or_default(), &key[KEY_PREFIX_BYTES..], row);
+            put_row(block, key, row);
         }
-        let tables = tables.into_values().map(|(changes, slots)| {
-            let blocks =
-                slots.into_iter().map(|(slot, rows)| ChangeBlock { slot, rows: rows.into() });
-            TableChanges { blocks: blocks.collect(), ..changes }
-        });
+        let tables = tables
+            .into_values()
+            .map(|(changes, block)| TableChanges { blocks: vec![block.into()], ..changes });
         SavedChanges { slots: 0..SLOTS, tables: tables.collect() }
     }
 }
@@ -81,26 +70,17 @@ impl TableChanges {
 
     /// The size of the blocks.
     pub fn bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| block.rows.len() as u64).sum()
+        self.blocks.iter().map(|block| block.len() as u64).sum()
     }
-}
 
-impl ChangeBlock {
-    /// Its rows, oldest first. The keys lack their [`key_prefix`].
+    /// The rows, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
-        self.rows.items(rows_in)
+        self.blocks.iter().flat_map(|block| block.items(rows_in))
     }
 }
 
-/// The bytes with which every key of a table and slot begins.
-#[inline]
-pub fn key_prefix(table: TableId, slot: u16) -> [u8; KEY_PREFIX_BYTES] {
-    let [high, low] = slot.to_be_bytes();
-    [table.0, high, low]
-}
-
-/// What one write adds to [`TableChanges::write_sum`]. `key` is whole. With the epoch in the hash, the
-/// sum also tells in which order a key's writes came.
+/// What one write adds to [`TableChanges::write_sum`]. With the epoch in the hash, the sum
+/// also tells in which order a key's writes came.
 #[inline]
 pub fn write_hash(epoch: Epoch, key: &[u8], row: Option<&[u8]>) -> u64 {
     let of_key = xxh3_64_with_seed(key, epoch.0);
@@ -195,10 +175,8 @@ mod tests {
             [(KEY, Some(&large)), (&KEY[..3], Some(b"")), (KEY, None), (KEY, Some(b"last"))];
         let changes = SavedChanges::of(Epoch(5), writes);
         let [table] = &changes.tables[..] else { panic!("one table was written to") };
-        let [block] = &table.blocks[..] else { panic!("one slot was written to") };
-        assert_eq!(key_prefix(table.table, block.slot), KEY[..3]);
-        assert!(block.iter().eq(writes.map(|(key, row)| (&key[3..], row))));
-        let bytes: usize = block.iter().map(|(key, row)| row_bytes(key, row)).sum();
+        assert!(table.iter().eq(writes));
+        let bytes: usize = table.iter().map(|(key, row)| row_bytes(key, row)).sum();
         assert_eq!((table.writes, table.bytes()), (4, bytes as u64));
     }
 

@@ -24,7 +24,7 @@ use crate::executor::run::Run;
 use crate::executor::slices::{Executed, Slices};
 use crate::jobs::Product;
 use crate::owner::Owner;
-use crate::owner::rows::Asker;
+use crate::owner::rows::{Asker, Page};
 use crate::planner::plan::{Plan, Work};
 use crate::sequencer::declare::{Declared, Split};
 use crate::shard::Shard;
@@ -244,16 +244,14 @@ impl Groups {
 
     /// The state store has read rows, or a page.
     pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
-        let Some((asker, index)) = fetched.scan else {
-            shard.rows.fill(fetched);
+        let Some(Page { epoch, asker, index, bytes }) = shard.rows.fill(fetched) else {
             return Ok(());
         };
-        shard.rows.end_scan();
         if asker == Asker::Round {
-            self.owner.handle_page(index, fetched.rows);
+            self.owner.handle_page(index, bytes);
             return Ok(());
         }
-        self.owner.scans.handle_page((fetched.epoch, index), fetched.rows, shard)
+        self.owner.scans.handle_page((epoch, index), bytes, shard)
     }
 
     /// Takes one step as an owner, and says whether there was one to take.

@@ -91,7 +91,6 @@ impl Saving {
         self.results_bytes += sizes.sum::<usize>() as u64;
         self.results.extend(results);
         self.keys.extend(keys);
-        shard.rows.prepare_for_checkpoint();
         if let Some(rows) = shard.rows.frozen_at(epoch, &shard.context) {
             let previous = std::mem::replace(&mut self.passed, epoch);
             if planted!("payloads-are-retired-too-early") {

@@ -5,7 +5,7 @@ use ledgerline_protocol::{Malformed, Name, Payload};
 use crate::Stop;
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
-use crate::owner::rows::Rows;
+use crate::owner::rows::{LentRange, Rows};
 use crate::sequencer::batches::Batches;
 use crate::timers::Timers;
 
@@ -18,6 +18,17 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// Takes a range back from its job.
+    #[allow(dead_code, reason = "the owner uses its ranges at home")]
+    pub fn put_back(&mut self, range: LentRange) {
+        self.rows.put_back(range, self.timers.as_mut(), &mut self.context);
+    }
+
+    /// The same for the ranges that have been used at home.
+    pub fn tend_ranges(&mut self) {
+        self.rows.tend(self.timers.as_mut(), &mut self.context);
+    }
+
     pub fn send(&mut self, payload: Payload) -> Result<(), Stop> {
         self.exchange.send(payload, &mut self.context)
     }

@@ -12,12 +12,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
-pub(super) use ledgerline_engine::packed::Size;
-use ledgerline_engine::packed::{MAX_BYTES, PackedRows, key_hash};
 use parking_lot::RwLock;
 
+pub(super) use crate::packed::Size;
+use crate::packed::{MAX_BYTES, PackedRows, key_hash};
+
 /// How many lookups advance in step, so that their waits for memory overlap.
-pub(super) const GROUP_KEYS: usize = 32;
+const GROUP_KEYS: usize = 32;
 
 /// The outcome of looking up one key.
 pub(super) enum Lookup<'a> {
@@ -244,7 +245,7 @@ impl Cache {
 
 /// Loads what finding these hashes will need: first all their cells, and then all their records.
 #[inline]
-pub(super) fn touch<'a>(lookups: impl Iterator<Item = (&'a PackedRows, u64)> + Clone) {
+fn touch<'a>(lookups: impl Iterator<Item = (&'a PackedRows, u64)> + Clone) {
     black_box(lookups.clone().fold(0, |all, (rows, hash)| all ^ rows.touch_cell(hash)));
     let record =
         |(rows, hash): (&PackedRows, u64)| Some(rows.touch_record(rows.likely_offset(hash)?));

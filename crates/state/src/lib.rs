@@ -16,6 +16,7 @@ mod files;
 mod filter;
 mod folder;
 mod manifest;
+mod packed;
 mod resident;
 mod scratch;
 mod sorted_file;

@@ -28,8 +28,8 @@ use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Ste
 use crate::Setup;
 use crate::executor::sieve::Sieve;
 use crate::executor::worked::Worked;
+use crate::owner::address::Addresses;
 use crate::owner::lending::Lent;
-use crate::owner::rows::Addresses;
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;
@@ -139,10 +139,6 @@ impl Redirected {
     pub fn holders_from(&self, place: usize) -> Peekable<impl Iterator<Item = (usize, usize)>> {
         let start = self.rows.partition_point(|(at, _)| *at < place);
         self.rows[start..].iter().copied().peekable()
-    }
-
-    pub fn has(&self, place: usize) -> bool {
-        self.rows.binary_search_by_key(&place, |(at, _)| *at).is_ok()
     }
 }
 

@@ -1,6 +1,6 @@
 //! A set of keys' hashes that is small enough for the CPU's cache, and errs only by holding too much.
 
-use crate::owner::rows::Addresses;
+use crate::owner::address::Addresses;
 
 /// With two bits set for each, about one hash in a hundred passes for another.
 const HASHES_PER_WORD: usize = 3;

@@ -2,26 +2,24 @@
 //!
 //! Rows are lent in the order asked for until they fill the loan's share of the slice, and the rest
 //! are withheld. That depends on their values alone, and not on which of them are in memory: a row
-//! that the prefetch had no room for is fetched now, lent, and kept only if it is small.
+//! that the prefetch had no room for is fetched now.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, table_of};
 use ledgerline_protocol::codec::{Malformed, Put};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::{Epoch, ExecutorId, RangeId, Scan};
 
 use crate::executor::forwarding::Redirected;
+use crate::owner::address::Addresses;
 use crate::owner::lending::{Ask, Lent, Request};
 use crate::owner::rounds::Pages;
-use crate::owner::rows::{Addresses, SlotRange};
+use crate::owner::rows::{RangeRows, RowHandle};
 use crate::planner::plan;
 use crate::shard::Shard;
-
-/// How far ahead to look for further rows that must be fetched, once one must.
-const ROWS_PER_FETCH: usize = 1024;
 
 pub(crate) struct Loan {
     pub range: RangeId,
@@ -31,16 +29,14 @@ pub(crate) struct Loan {
     /// Keys that are yet to be reserved, and about how much to prefetch for each.
     pub keys: Bytes,
     row_bytes: usize,
-    /// The places of the reserved rows that are yet to be prefetched.
-    unfilled: Vec<usize>,
     /// The rows of the current slice or round.
     pub rows: Arc<Addresses>,
+    pub handles: Vec<RowHandle>,
     /// During a round, those of its slice, and the pages that it owes.
-    paused: Option<Arc<Addresses>>,
+    paused: Option<(Arc<Addresses>, Vec<RowHandle>)>,
     pub pages: Pages,
-    /// Whether `keys` get [late cells](super::late_cells), and whether the plan's are gone.
+    /// Whether `keys` are a round's, and so are reserved only once its epoch is the oldest.
     pub reserves_late: bool,
-    has_lost_cells: bool,
     pub redirected: Redirected,
     /// Whether its executor may forward the current slice's rows, and so needs their deadlines.
     is_passed_on: bool,
@@ -55,10 +51,6 @@ struct Writing {
     /// How many rows it has dealt with, and the size of those that it lent.
     rows: usize,
     row_bytes: usize,
-    /// The places of the rows that the state store is being asked for.
-    awaited: Vec<usize>,
-    /// Rows from the state store that are yet to be lent, each with its place.
-    fetched: VecDeque<(usize, Option<Bytes>)>,
 }
 
 impl Loan {
@@ -67,7 +59,7 @@ impl Loan {
             if planted!("no-row-is-withheld") { usize::MAX } else { planned.most_bytes };
         let (row_bytes, ask) = (planned.row_bytes(), Ask::Rows(most_bytes));
         let plan::Loan { range, executor, writes, keys, .. } = planned;
-        let (unfilled, rows, redirected, writing) = Default::default();
+        let (handles, rows, redirected, writing) = Default::default();
         let is_passed_on = forwards_rows && writes;
         Loan {
             range,
@@ -75,11 +67,10 @@ impl Loan {
             writes,
             keys,
             row_bytes,
-            unfilled,
+            handles,
             rows,
             paused: None,
             reserves_late: false,
-            has_lost_cells: false,
             pages: Pages::default(),
             redirected,
             is_passed_on,
@@ -88,85 +79,93 @@ impl Loan {
         }
     }
 
-    /// Finds the cells of its keys.
-    pub fn reserve(&mut self, range: &mut SlotRange) -> Result<(), Malformed> {
-        let (keys, is_late) =
-            (std::mem::take(&mut self.keys), std::mem::take(&mut self.reserves_late));
-        let (addresses, unfilled) = range.reserve(keys, is_late)?;
-        if is_late && self.ask.most_bytes() < usize::MAX {
-            self.row_bytes = self.row_bytes.max(self.ask.most_bytes() / addresses.len().max(1));
+    /// Reads its keys, and sends for the rows that are in the state store.
+    pub fn reserve(&mut self, epoch: Epoch, range: &mut RangeRows) -> Result<(), Malformed> {
+        self.set_rows(Addresses::read(self.keys.clone(), range.slots())?);
+        self.keys.clear();
+        if std::mem::take(&mut self.reserves_late) && self.ask.most_bytes() < usize::MAX {
+            self.row_bytes = self.row_bytes.max(self.ask.most_bytes() / self.rows.len().max(1));
         }
-        (self.rows, self.unfilled) = (Arc::new(addresses), unfilled);
+        range.find(epoch, self.rows.iter().map(|it| it.key).zip(&mut self.handles), self.row_bytes);
         Ok(())
     }
 
-    /// Sends for the reserved rows that are in the state store.
-    pub fn prefetch(&mut self, epoch: Epoch, Shard { rows, context, .. }: &mut Shard) {
-        let unfilled = self.unfilled.drain(..).map(|place| self.rows.get(place)).collect();
-        rows.prefetch(self.range, unfilled, (epoch, self.row_bytes), context);
+    fn set_rows(&mut self, rows: Addresses) {
+        self.handles = vec![RowHandle::default(); rows.len()];
+        self.rows = Arc::new(rows);
     }
 
-    /// Goes on writing the current slice's body, and says whether it has every row for that.
-    pub fn write(&mut self, range: &SlotRange, time: LedgerTime) -> bool {
-        let Writing { body, rows, row_bytes, fetched, .. } = &mut self.writing;
+    /// Goes on writing the current slice's body, and says whether it has every row for that. If not, it
+    /// `demands` them or else leaves that for later.
+    pub fn write(
+        &mut self,
+        range: &mut RangeRows,
+        (application, epoch, time): (&Application, Epoch, LedgerTime),
+        demands: bool,
+    ) -> bool {
+        let Writing { body, rows: next, row_bytes } = &mut self.writing;
         let (most_bytes, wants_rows) = (self.ask.most_bytes(), matches!(self.ask, Ask::Rows(_)));
         if body.is_empty() && wants_rows {
             body.reserve(self.rows.len() * 16);
             self.redirected.write_holders(body);
         }
-        let mut holders = self.redirected.holders_from(*rows);
-        let cold = range.get_each(&self.rows, *rows, |place, stored| {
-            if let Some((_, holder)) = holders.next_if(|(at, _)| *at == place) {
+        let mut holders = self.redirected.holders_from(*next);
+        let mut pass_redirected = |next: &mut usize, body: &mut Vec<u8>| {
+            while let Some((_, holder)) = holders.next_if(|(at, _)| at == next) {
                 Redirected::write_row(holder, body);
-                return true;
+                *next += 1;
             }
-            if *row_bytes >= most_bytes {
-                Lent::Withheld.write(body);
-                return true;
-            }
-            let fetched = fetched.pop_front_if(|(at, _)| *at == place);
-            let fetched = fetched.as_ref().map(|(_, row)| row.as_deref());
-            let Some(stored) = stored.or(fetched) else { return false };
-            let row = stored.and_then(|stored| range.live(self.rows.get(place).key, stored, time));
-            *row_bytes += row.map_or(0, <[u8]>::len);
-            let passed_on = row.zip(stored).filter(|_| self.is_passed_on);
-            let expiring = passed_on.and_then(|(row, stored)| {
-                Some(Lent::Expiring(row, LedgerTime::deadline_of(&stored[row.len()..])?))
+        };
+        pass_redirected(next, body);
+        if *row_bytes < most_bytes {
+            let mut redirected = self.redirected.holders_from(*next);
+            let own = self.handles.iter_mut().enumerate().skip(*next);
+            let own = own.filter(|(place, _)| redirected.next_if(|(at, _)| at == place).is_none());
+            let keys = own.map(|(place, handle)| (self.rows.get(place).key, handle));
+            let any_expires = application.expiring_tables().next().is_some();
+            let demanded_bytes = if demands { most_bytes - *row_bytes } else { 0 };
+            let read = range.read((epoch, time), keys, demanded_bytes, |_, stored| {
+                let table =
+                    || application.tables().get(usize::from(table_of(self.rows.get(*next).key).0));
+                let row = stored.and_then(|it| {
+                    if any_expires { table()?.live_row(it, time) } else { Some(it) }
+                });
+                *row_bytes += row.map_or(0, <[u8]>::len);
+                let passed_on = row.zip(stored).filter(|_| self.is_passed_on);
+                let expiring = passed_on.and_then(|(row, stored)| {
+                    Some(Lent::Expiring(row, LedgerTime::deadline_of(&stored[row.len()..])?))
+                });
+                if wants_rows {
+                    expiring.unwrap_or(Lent::Row(row)).write(body);
+                }
+                *next += 1;
+                pass_redirected(next, body);
+                *row_bytes < most_bytes
             });
-            if wants_rows {
-                expiring.unwrap_or(Lent::Row(row)).write(body);
+            if read.is_err() {
+                return false;
             }
-            true
-        });
-        *rows = cold.unwrap_or(self.rows.len());
-        cold.is_none()
+        }
+        while *next < self.rows.len() {
+            Lent::Withheld.write(body);
+            *next += 1;
+            pass_redirected(next, body);
+        }
+        true
     }
 
     /// Returns the current slice's body, or else gets as far as it can and asks the state store for rows.
     pub fn finish(&mut self, epoch: Epoch, time: LedgerTime, shard: &mut Shard) -> Option<Vec<u8>> {
-        if let Some(fetched) = shard.rows.take_demanded(epoch) {
-            let rows = fetched.rows().map(|row| row.map(Bytes::copy_from_slice));
-            self.writing.fetched = self.writing.awaited.drain(..).zip(rows).collect();
-            for (place, row) in &self.writing.fetched {
-                shard.rows.range(self.range).keep_if_small(self.rows.get(*place), row.as_deref());
-            }
+        let at = (&*shard.context.setup.application, epoch, time);
+        if !self.write(shard.rows.range(self.range), at, true) {
+            return None;
         }
-        let range = &*shard.rows.range(self.range);
-        if self.write(range, time) {
-            let Writing { mut body, row_bytes, .. } = std::mem::take(&mut self.writing);
-            if matches!(self.ask, Ask::Size) {
-                body.put_count(row_bytes);
-            }
-            std::mem::take(&mut self.pages).write(&mut body);
-            return Some(body);
+        let Writing { mut body, row_bytes, .. } = std::mem::take(&mut self.writing);
+        if matches!(self.ask, Ask::Size) {
+            body.put_count(row_bytes);
         }
-        let Writing { rows: first, row_bytes, awaited, .. } = &mut self.writing;
-        let ahead = *first..self.rows.len().min(*first + ROWS_PER_FETCH);
-        let is_cold = |&at: &usize| range.is_cold(self.rows.get(at)) && !self.redirected.has(at);
-        *awaited = ahead.filter(is_cold).collect();
-        let addresses = awaited.iter().map(|&at| self.rows.get(at));
-        shard.rows.demand(epoch, addresses, self.ask.most_bytes() - *row_bytes, &mut shard.context);
-        None
+        std::mem::take(&mut self.pages).write(&mut body);
+        Some(body)
     }
 
     /// Its executor has returned the current slice's rows, and asks for others. If the epoch has a
@@ -177,7 +176,8 @@ impl Loan {
         is_planned: bool,
         shard: &mut Shard,
     ) -> Result<Vec<Scan>, Malformed> {
-        self.paused = request.round.is_some().then(|| self.rows.clone());
+        self.paused =
+            request.round.is_some().then(|| (self.rows.clone(), std::mem::take(&mut self.handles)));
         let (scans, setup) = (request.round.unwrap_or_default(), &shard.context.setup);
         if !scans
             .iter()
@@ -186,25 +186,14 @@ impl Loan {
             return Err(Malformed("a round has a scan that its range cannot answer"));
         }
         self.pages = Pages::of(&scans);
-        self.reserves_late = self.is_in_round() || is_planned && self.has_lost_cells;
+        self.reserves_late = self.is_in_round();
         match is_planned && !self.reserves_late {
-            true => self.rows = Arc::new(shard.rows.range(self.range).addresses(request.keys)?),
+            true => self.set_rows(Addresses::read(request.keys, shard.rows.slots_of(self.range))?),
             false => (self.keys, self.row_bytes) = (request.keys, KEY_OVERHEAD_BYTES),
         }
         (self.redirected, self.ask) = (Redirected::default(), request.ask);
         self.is_passed_on = false;
         Ok(scans)
-    }
-
-    pub fn give_up_cells(&mut self) {
-        let paused = self.paused.as_mut().filter(|_| !planted!("a-flush-leaves-a-round-its-cells"));
-        for rows in paused.into_iter().chain([&mut self.rows]) {
-            Arc::make_mut(rows).forget_cells();
-        }
-        if !self.reserves_late {
-            self.keys = self.rows.keys();
-        }
-        (self.reserves_late, self.has_lost_cells) = (true, true);
     }
 
     pub fn is_in_round(&self) -> bool {
@@ -213,6 +202,6 @@ impl Loan {
 
     /// Its executor has answered, and means the rows of the slice.
     pub fn end_round(&mut self) {
-        self.paused.take().into_iter().for_each(|rows| self.rows = rows);
+        self.paused.take().into_iter().for_each(|paused| (self.rows, self.handles) = paused);
     }
 }

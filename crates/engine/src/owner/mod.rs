@@ -6,10 +6,11 @@
 //! executor that needs several [slices](crate::executor::slices) gets the later ones only once its
 //! epoch is the oldest. So it does what it asks for in [rounds].
 
-mod late_cells;
+pub(crate) mod address;
 pub(crate) mod lending;
 pub(crate) mod loan;
 pub(crate) mod postponed;
+mod returns;
 pub(crate) mod rounds;
 pub(crate) mod rows;
 pub(crate) mod scans;
@@ -24,9 +25,11 @@ use crate::Stop;
 use crate::exchange::Gather;
 use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
+use crate::owner::address::Addresses;
 use crate::owner::lending::{Request, Unlent};
 use crate::owner::loan::Loan;
 use crate::owner::postponed::Postponed;
+use crate::owner::returns::Return;
 use crate::owner::rows::Asker;
 use crate::owner::scans::Scans;
 use crate::planner::plan::Plan;
@@ -40,14 +43,12 @@ pub(crate) struct Owner {
     pub returned: Epoch,
     /// Some of those rows, if they have yet to be written.
     postponed: Option<Postponed>,
-    /// Whether the reserved epochs have given up their cells. No other reserves until they are back.
-    has_lost_cells: bool,
     pub scans: Scans,
-    /// Epochs whose loans have no cells yet.
+    /// Epochs that have yet to reserve.
     planned: BTreeMap<Epoch, Lending>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
-    /// What the last epoch to find its cells lends, if rows are forwarded from it.
+    /// What the last epoch to reserve lends, if rows are forwarded from it.
     away: Vec<(RangeId, Away)>,
     /// That epoch's time.
     away_since: LedgerTime,
@@ -80,10 +81,8 @@ struct Lending {
 enum Stage {
     /// An epoch without a plan has had a slice returned, and reserves anew for the next.
     BetweenSlices,
-    /// The scopes of a planned epoch have filled the memory, and it waits for all fetches.
+    /// The scopes of a planned epoch have filled the memory.
     Full,
-    /// Then no loan has cells any more, so the rows can be flushed.
-    MakingRoom,
     Fetching,
     Lent,
 }
@@ -94,7 +93,6 @@ impl Owner {
         Owner {
             returned,
             postponed: None,
-            has_lost_cells: false,
             scans: Scans::default(),
             planned,
             reserved,
@@ -124,14 +122,9 @@ impl Owner {
         self.planned.insert(epoch, lending);
     }
 
-    /// Takes a page of the oldest epoch's round. Those of all its loans are numbered together.
-    pub fn handle_page(&mut self, mut index: usize, page: Vec<u8>) {
-        for loan in &mut self.reserved.front_mut().expect("its epoch waits for it").loans {
-            if index < loan.pages.len() {
-                return loan.pages.handle_page(index, page);
-            }
-            index -= loan.pages.len();
-        }
+    /// Takes a page of the oldest epoch's round.
+    pub fn handle_page(&mut self, index: usize, page: Vec<u8>) {
+        self.reserved.front_mut().expect("its epoch waits for it").handle_page(index, page);
     }
 
     /// Takes the most pressing step, and says whether there was one to take. `is_awaited` says whether
@@ -141,23 +134,29 @@ impl Owner {
         is_awaited: impl Fn(Epoch, u32) -> bool,
         shard: &mut Shard,
     ) -> Result<bool, Stop> {
-        if self.postponed.is_some() {
-            return Ok(self.lend(shard)? || self.catch_up(is_awaited, shard)?);
+        let has_stepped = match self.postponed.is_some() {
+            true => self.lend(shard)? || self.catch_up(is_awaited, shard)?,
+            false => {
+                self.lend(shard)?
+                    || self.scan(shard)?
+                    || self.take_back(shard)?
+                    || self.reserve(shard)?
+            }
+        };
+        if has_stepped {
+            shard.tend_ranges();
         }
-        Ok(self.lend(shard)?
-            || self.scan(shard)
-            || self.take_back(shard)?
-            || self.reserve(shard)?)
+        Ok(has_stepped)
     }
 
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
     fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        if self
-            .reserved
-            .front()
-            .is_some_and(|it| matches!(it.stage, Stage::Full | Stage::MakingRoom))
-        {
-            return Ok(self.make_room(shard));
+        if let Some(full) = self.reserved.front_mut().filter(|it| it.stage == Stage::Full) {
+            if shard.rows.need_room(&shard.context) {
+                return Ok(shard.rows.make_room(&mut shard.context));
+            }
+            full.stage = Stage::Fetching;
+            return Ok(true);
         }
         let between = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices);
         let Some(only) = between else { return self.reserve_next_epoch(shard) };
@@ -193,9 +192,14 @@ impl Owner {
     }
 
     /// Starts the oldest epoch's scans, and says whether it had any. It must come before any return.
-    fn scan(&mut self, shard: &mut Shard) -> bool {
+    fn scan(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let most = if planted!("a-scan-overtakes-a-return") { 2 } else { 1 };
-        self.reserved.iter().take(most).any(|oldest| self.scans.start(oldest.epoch, shard))
+        for oldest in self.reserved.iter().take(most) {
+            if self.scans.start(oldest.epoch, shard)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
@@ -205,15 +209,11 @@ impl Owner {
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = oldest.collect_returns(shard).take() else { return Ok(false) };
-        let next = reserved
-            .next()
-            .filter(|_| !oldest.checkpoint && !self.has_lost_cells)
-            .map(|next| &next.loans[..]);
+        let next = reserved.next().filter(|_| !oldest.checkpoint).map(|next| &next.loans[..]);
         let postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
         self.postponed = self.postponed.take().or(postponed);
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
-            // The rows of a slice that has only paused must keep their cells.
             let is_round = oldest.loans.iter().all(Loan::is_in_round);
             let is_full = oldest.has_used_scopes && shard.rows.fill_the_memory(&shard.context);
             oldest.stage = match (is_round, oldest.is_planned) {
@@ -227,7 +227,9 @@ impl Owner {
             return Ok(true);
         }
         if oldest.checkpoint {
-            shard.rows.freeze(epoch);
+            shard
+                .rows
+                .in_each_range(std::iter::empty::<(_, ())>(), 0, |_, rows, _| rows.save(epoch));
         }
         shard.context.trace(epoch).returned = Some(shard.context.now);
         self.returned = epoch;
@@ -236,26 +238,17 @@ impl Owner {
     }
 
     fn reserve_next_epoch(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        // An address is good only for as long as its table and its generation stay where they are.
         if shard.rows.need_room(&shard.context) {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
-        self.has_lost_cells &= !self.reserved.is_empty();
         if !self.planned.contains_key(&epoch)
- || self.has_lost_cells
             || shard.context.is_beyond_configuration(epoch)
             || shard.context.builds.cut.is_some_and(|cut| epoch > cut)
             || shard.rows.must_await_store(&shard.context)
             || shard.context.awaits_uploads
-            // An epoch without a plan may yet write any row, so no later one can fetch ahead.
-            || self.reserved.back().is_some_and(|last| {
-                !last.is_planned && (last.slice > 0 || !planted!("fetching-passes-an-unplanned-epoch"))
-            })
-        {
-            return Ok(false);
-        }
-        if self.reserved.back().is_some_and(|last| last.checkpoint && !shard.rows.close(last.epoch))
+            // An epoch without a plan reserves again for each slice.
+            || self.reserved.back().is_some_and(|last| !last.is_planned)
         {
             return Ok(false);
         }
@@ -273,7 +266,7 @@ impl Owner {
     }
 }
 
-/// Finds the loans' cells, and sends for the rows that are in the state store or away.
+/// Sends for the loans' rows that are in the state store or away.
 fn reserve(
     &mut Lending { epoch, time, ref mut loans, ref mut redirects, .. }: &mut Lending,
     (away, away_since): (Vec<(RangeId, Away)>, LedgerTime),
@@ -283,7 +276,7 @@ fn reserve(
     let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
     let expiry = (&*shard.context.setup.application, away_since, time);
     let requests = shard.rows.in_each_range(by_range, keys, |id, range, mut loans| {
-        loans.iter_mut().try_for_each(|loan| loan.reserve(range))?;
+        loans.iter_mut().try_for_each(|loan| loan.reserve(epoch, range))?;
         let away: Vec<_> = away.iter().filter(|it| it.0 == id).map(|it| it.1.clone()).collect();
         let loans = loans.into_iter().map(|it| (it.executor, &*it.rows, &mut it.redirected));
         Ok::<_, Malformed>(forwarding::redirect((epoch, id), &away, expiry, loans))
@@ -294,12 +287,31 @@ fn reserve(
     if !shard.context.layout().has_relays() {
         redirects.drain(..).try_for_each(|request| shard.send(request))?;
     }
-    loans.iter_mut().for_each(|loan| loan.prefetch(epoch, shard));
-    shard.rows.fetch_reserved(epoch, &mut shard.context);
     Ok(())
 }
 
 impl Lending {
+    /// Sends for the rows of a round.
+    fn reserve_late(&mut self, shard: &mut Shard) -> Result<(), Malformed> {
+        let (epoch, loans) = (self.epoch, self.loans.iter_mut().filter(|loan| loan.reserves_late));
+        let loans = Vec::from_iter(loans.map(|loan| (loan.range, loan)));
+        let keys = loans.iter().map(|(_, loan)| loan.keys.len() / USUAL_KEY_BYTES).sum();
+        let reserved = shard.rows.in_each_range(loans.into_iter(), keys, |_, range, loans| {
+            loans.into_iter().try_for_each(|loan| loan.reserve(epoch, range))
+        });
+        reserved.into_iter().collect()
+    }
+
+    /// Takes a page of its round. Those of all its loans are numbered together.
+    fn handle_page(&mut self, mut index: usize, page: Vec<u8>) {
+        for loan in &mut self.loans {
+            if index < loan.pages.len() {
+                return loan.pages.handle_page(index, page);
+            }
+            index -= loan.pages.len();
+        }
+    }
+
     /// Even an executor that only reads answers, as it may need another slice.
     fn await_returns(&mut self, shard: &mut Shard) {
         let (epoch, slice, step) = (self.epoch, self.slice, Step::Return);
@@ -320,8 +332,9 @@ impl Lending {
         if slice == 0 && self.written.is_empty() {
             let rows = self.loans.iter().map(|loan| loan.rows.len()).sum();
             let loans = self.loans.iter_mut().map(|loan| (loan.range, loan));
+            let at = (&*shard.context.setup.application, epoch, time);
             shard.rows.in_each_range(loans, rows, |_, range, loans| {
-                loans.into_iter().for_each(|loan| _ = loan.write(range, time));
+                loans.into_iter().for_each(|loan| _ = loan.write(range, at, false));
             });
         }
         for loan in &mut self.loans[self.written.len()..] {
@@ -354,10 +367,15 @@ impl Lending {
             let mut reader = Reader(body);
             let request = Request::read(&mut reader)?;
             for (keys, changes) in reader.list(Unlent::read)? {
-                unlent.push((loan.range, shard.rows.range(loan.range).unlent(keys)?, changes));
+                unlent.push((
+                    loan.range,
+                    Addresses::read(keys, shard.rows.slots_of(loan.range))?,
+                    changes,
+                ));
             }
             if request.as_ref().is_none_or(|request| request.round.is_none()) {
-                returns.push((loan.range, &*loan.rows, reader.0));
+                let Loan { range, rows: addresses, handles, .. } = loan;
+                returns.push(Return { range: *range, addresses, handles, body: reader.0 });
             }
             requests.push(request);
         }
@@ -369,11 +387,14 @@ impl Lending {
         let written = (&mut unlent, (self.epoch, self.time));
         let postponed =
             next.and_then(|it| Postponed::take_from(written, (self.slice, it), &setup.application));
-        returns.extend(unlent.iter().map(|(range, rows, changes)| (*range, rows, *changes)));
-        shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
-        if let Some(timers) = &mut shard.timers {
-            rows::each_returned(&returns, |key, row| timers.handle_write(self.epoch, key, row))?;
-        }
+        let unlent = unlent.iter();
+        returns.extend(unlent.map(|&(range, ref addresses, body)| Return {
+            range,
+            addresses,
+            handles: &[],
+            body,
+        }));
+        returns::write_all(&returns, (self.epoch, self.time), shard)?;
         let mut scans = Vec::new();
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
@@ -382,12 +403,8 @@ impl Lending {
             }
         }
         if !scans.is_empty() {
-            shard.rows.start_scans(
-                scans,
-                (self.epoch, self.time),
-                Asker::Round,
-                &mut shard.context,
-            );
+            let pages = scans::scan(scans, (self.epoch, self.time), Asker::Round, shard);
+            pages.into_iter().for_each(|(index, page)| self.handle_page(index, page));
         }
         Ok(postponed)
     }

@@ -14,9 +14,10 @@ use ledgerline_protocol::{Epoch, RangeId, Spillable};
 
 use super::{Owner, Stage};
 use crate::Stop;
+use crate::owner::address::Addresses;
 use crate::owner::lending::Request;
 use crate::owner::loan::Loan;
-use crate::owner::rows::Addresses;
+use crate::owner::returns::{self, Return};
 use crate::shard::Shard;
 
 /// What has been written in the scopes of one table and range: the keys, and their changes.
@@ -39,8 +40,9 @@ impl Postponed {
         let mut can_wait = Vec::from_iter(application.tables().iter().map(TableSchema::is_ordered));
         can_wait.resize(256, false);
         let table = |key: &[u8]| usize::from(table_of(key).0);
-        // In an ordered table, only a scope has no cell.
-        let named = next.iter().flat_map(|loan| loan.rows.iter()).filter(|it| it.cell.is_some());
+        let named = next.iter().flat_map(|loan| loan.rows.iter());
+        let named = named
+            .filter(|it| application.parent_of(it.key).is_some() && !application.is_scope(it.key));
         named.for_each(|it| can_wait[table(it.key)] &= planted!("a-loan-overtakes-an-append"));
         let taken = writes.extract_if(.., |it| it.1.iter().all(|it| can_wait[table(it.key)]));
         let all = Vec::from_iter(taken.map(|it| (it.0, it.1, Bytes::copy_from_slice(it.2))));
@@ -62,8 +64,13 @@ impl Postponed {
     }
 
     pub fn write(self, shard: &mut Shard) -> Result<(), Malformed> {
-        let all = Vec::from_iter(self.all.iter().map(|(range, rows, it)| (*range, rows, &it[..])));
-        shard.rows.set_all(&all, self.written_at, &mut shard.context)
+        let all = self.all.iter().map(|&(range, ref addresses, ref body)| Return {
+            range,
+            addresses,
+            handles: &[],
+            body,
+        });
+        returns::write_all(&Vec::from_iter(all), self.written_at, shard)
     }
 }
 

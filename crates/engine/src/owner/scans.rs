@@ -34,6 +34,22 @@ struct Owed {
     unanswered: usize,
 }
 
+/// Starts scans, of the rows as they are now. Returns the pages that are at hand, with their indexes.
+pub(super) fn scan(
+    scans: Vec<Scan>,
+    at: (Epoch, LedgerTime),
+    asker: Asker,
+    shard: &mut Shard,
+) -> Vec<(usize, Vec<u8>)> {
+    let (count, layout) = (scans.len(), shard.context.layout());
+    let by_range = scans.into_iter().enumerate().map(|it| (layout.range_of(&it.1.start), it));
+    let pages = shard.rows.in_each_range(by_range, count, |_, range, scans| {
+        let indexes = Vec::from_iter(scans.iter().map(|(index, _)| *index));
+        indexes.into_iter().zip(range.scan(at, asker, scans))
+    });
+    pages.into_iter().flatten().filter_map(|(index, page)| Some((index, page?))).collect()
+}
+
 impl Scans {
     /// Takes a plan's scans.
     pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
@@ -45,16 +61,14 @@ impl Scans {
     }
 
     /// Starts the scans of the oldest epoch whose rows have not come back, and says whether it had any.
-    pub fn start(&mut self, epoch: Epoch, shard: &mut Shard) -> bool {
+    pub fn start(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
         let owed = self.epochs.get_mut(&epoch).filter(|owed| !owed.scans.is_empty());
-        let Some(Owed { scans, time, .. }) = owed else { return false };
-        shard.rows.start_scans(
-            std::mem::take(scans),
-            (epoch, *time),
-            Asker::Client,
-            &mut shard.context,
-        );
-        true
+        let Some(Owed { scans, time, .. }) = owed else { return Ok(false) };
+        let pages = scan(std::mem::take(scans), (epoch, *time), Asker::Client, shard);
+        pages
+            .into_iter()
+            .try_for_each(|(index, page)| self.handle_page((epoch, index), page, shard))?;
+        Ok(true)
     }
 
     pub fn are_answered(&self, epoch: Epoch) -> bool {

@@ -25,7 +25,7 @@ use crate::exchange::Exchange;
 use crate::groups::Groups;
 use crate::outputs::{ExpiringRows, Outputs};
 use crate::owner::rows::Rows;
-use crate::owner::rows::packed::PackedRows;
+use crate::owner::rows::SlotCopies;
 use crate::posted::gateway::Courier;
 use crate::saving::Saving;
 use crate::sequencer::batches::Batches;
@@ -194,9 +194,15 @@ impl Replica {
         self.shard.rows.resident_bytes(table)
     }
 
-    /// One slot of a resident table, and the last epoch whose writes it may hold.
-    pub fn resident_slot(&self, table: TableId, slot: u16) -> Option<(&PackedRows, Epoch)> {
-        self.shard.rows.resident_slot(table, slot)
+    /// Copies the first few of these slots, until they take `enough_bytes`. `None` unless the table is
+    /// resident.
+    pub fn copy_slots(
+        &self,
+        table: TableId,
+        slots: std::ops::Range<u16>,
+        enough_bytes: usize,
+    ) -> Option<SlotCopies> {
+        self.shard.rows.copy_slots(table, slots, enough_bytes)
     }
 
     /// Ends the replica, and returns the tables that it was given. Their rows may be from an epoch

@@ -17,7 +17,7 @@ mod search;
 
 use std::time::Duration;
 
-use ledgerline_api::erased::{CalendarTime, TableId, table_of};
+use ledgerline_api::erased::{CalendarTime, TableId};
 use ledgerline_protocol::codec::Put;
 use ledgerline_protocol::{DueTimers, Epoch};
 
@@ -83,16 +83,13 @@ impl Timers {
         (self.calendar, self.planned_at) = (self.calendar.max(calendar), now);
     }
 
-    /// Takes in a row of any table that an epoch has written.
-    #[inline]
+    /// Takes in a timer that an epoch has written.
     pub fn handle_write(&mut self, epoch: Epoch, key: &[u8], row: Option<&[u8]>) {
-        if self.tables.contains(&table_of(key)) {
-            self.written = epoch;
-            self.earliest.set(key, row);
-            let unsearched = self.unsearched.as_mut();
-            if let Some(writes) = unsearched.filter(|_| !planted!("a-search-misses-new-timers")) {
-                writes.push(key, row);
-            }
+        self.written = self.written.max(epoch);
+        self.earliest.set(key, row);
+        let unsearched = self.unsearched.as_mut();
+        if let Some(writes) = unsearched.filter(|_| !planted!("a-search-misses-new-timers")) {
+            writes.push(key, row);
         }
     }
 
@@ -125,7 +122,15 @@ impl Timers {
     }
 
     /// Searches if it must, and says what is due once `returned` is the last epoch whose rows are back.
-    pub fn poll(&mut self, returned: Epoch, rows: &Rows, context: &mut Context) -> Option<News> {
+    pub fn poll(
+        &mut self,
+        returned: Epoch,
+        rows: &mut Rows,
+        context: &mut Context,
+    ) -> Option<News> {
+        if rows.can_search() {
+            self.search_all(rows, context);
+        }
         if self.offered == (returned, self.calendar) && context.now < self.repeat_at {
             return None;
         }
@@ -169,13 +174,11 @@ impl Timers {
         firings
     }
 
-    fn search_all(&mut self, rows: &Rows, context: &mut Context) {
-        let Some(unstored) = rows.unstored() else { return };
+    fn search_all(&mut self, rows: &mut Rows, context: &mut Context) {
+        let Some(unstored) = rows.unstored(&self.tables) else { return };
         let mut writes = Writes::default();
         for (key, row) in unstored.filter(|_| !planted!("a-search-misses-unstored-timers")) {
-            if self.tables.contains(&table_of(key)) {
-                writes.push(key, row);
-            }
+            writes.push(key, row);
         }
         let earliest = Box::new(Earliest::new(context.setup.ledger, most_bytes(context)));
         self.search(TimerSearch { earliest, tables: self.tables.clone(), writes }, context);

@@ -10,8 +10,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{CheckpointStore, Stamp};
-use ledgerline_engine::Replica;
-use ledgerline_engine::packed::PackedRows;
+use ledgerline_engine::{Replica, SlotCopies};
 use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 use ledgerline_support::background;
@@ -20,6 +19,8 @@ use super::salvage::Salvager;
 
 /// An idle ledger stores no checkpoint, and must still be salvaged.
 const DAMAGE_POLL: Duration = Duration::from_secs(2);
+/// A job has a range for about this long.
+const BUSY_RANGE_POLL: Duration = Duration::from_micros(300);
 /// The engine's thread stops copying once it has this much.
 const COPIED_BYTES: usize = 512 << 10;
 
@@ -34,8 +35,8 @@ pub(crate) struct Imager {
 
 /// A question for the engine's thread.
 pub(super) enum Request {
-    /// The first few of these slots, and the last epoch whose writes they may hold.
-    Slots { table: TableId, slots: Range<u16>, answer: Sender<(Vec<PackedRows>, Epoch)> },
+    /// The first few of these slots.
+    Slots { table: TableId, slots: Range<u16>, answer: Sender<SlotCopies> },
     /// The newest epoch that has begun.
     Begun(Sender<Epoch>),
 }
@@ -96,16 +97,24 @@ impl Request {
             Request::Slots { table, slots, answer } => (table, slots, answer),
             Request::Begun(answer) => return answer.send(replica.report().begun).unwrap_or(()),
         };
-        let (mut copies, mut bytes, mut written) = (Vec::new(), 0, Epoch(0));
-        for slot in slots {
-            let Some((rows, epoch)) = replica.resident_slot(table, slot) else { return };
-            copies.push(rows.copy());
-            (bytes, written) = (bytes + rows.memory_bytes(), epoch);
-            if bytes >= COPIED_BYTES {
-                break;
-            }
+        replica.copy_slots(table, slots, COPIED_BYTES).map(|copies| answer.send(copies));
+    }
+}
+
+/// Has the first few of these slots copied. `None` if the table has left or the replica has ended.
+pub(super) fn copy_slots(
+    asker: &Sender<Request>,
+    table: TableId,
+    slots: Range<u16>,
+) -> Option<SlotCopies> {
+    loop {
+        let (answer, answered) = bounded(1);
+        let _ = asker.send(Request::Slots { table, slots: slots.clone(), answer });
+        let copies = answered.recv().ok()?;
+        if !copies.slots.is_empty() {
+            return Some(copies);
         }
-        let _ = answer.send((copies, written));
+        std::thread::sleep(BUSY_RANGE_POLL);
     }
 }
 
@@ -120,11 +129,9 @@ fn write(
     *stored = checkpoints.try_iter().last().unwrap_or(*stored);
     let (mut image, mut written) = (state_store.begin_image(table, stored.0)?, Epoch(0));
     while !image.slots_left().is_empty() {
-        let (answer, answered) = bounded(1);
-        let _ = asker.send(Request::Slots { table, slots: image.slots_left(), answer });
-        let Ok((slots, epoch)) = answered.recv() else { return Ok(false) };
-        image.push(&slots)?;
-        written = epoch;
+        let Some(copies) = copy_slots(asker, table, image.slots_left()) else { return Ok(false) };
+        image.push(&copies.slots)?;
+        written = written.max(copies.written);
     }
     while stored.0 < written {
         let Ok(next) = checkpoints.recv() else { return Ok(false) };

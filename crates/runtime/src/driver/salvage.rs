@@ -9,7 +9,7 @@ use ledgerline_checkpoints::{CheckpointStore, Stamp, block_on};
 use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 
-use super::imager::Request;
+use super::imager::{Request, copy_slots};
 
 const MOVE_POLL: Duration = Duration::from_millis(50);
 /// A table that is on its way between the engine and RocksDB is waited for this often.
@@ -45,10 +45,8 @@ impl Salvager<'_> {
         let (mut slots, mut polls) = (self.state_store.slots(), 0);
         let mut salvage = self.checkpoint_store.salvage(table, slots.clone(), stored.0);
         while !slots.is_empty() {
-            let (answer, answered) = bounded(1);
-            self.ask(Request::Slots { table, slots: slots.clone(), answer })?;
-            if let Ok((copies, _)) = answered.recv() {
-                for (copy, slot) in copies.iter().zip(&mut slots) {
+            if let Some(copies) = copy_slots(self.asker, table, slots.clone()) {
+                for (copy, slot) in copies.slots.iter().zip(&mut slots) {
                     let mut rows = Vec::from_iter(copy.iter());
                     rows.sort_by_key(|&(key, _)| key);
                     for (rest, row) in rows {

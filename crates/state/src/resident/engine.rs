@@ -3,8 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::packed::PackedRows;
-use ledgerline_engine::{EvictedTable, Input, ResidentTable};
+use ledgerline_engine::{EvictedTable, Input, ResidentTable, SlotRows};
 use ledgerline_protocol::Epoch;
 
 use super::{Table, most};
@@ -71,8 +70,7 @@ impl StateStore {
             let take = |slot| table.edit(slot, Option::take);
             let slots: Vec<_> = self.slots().filter_map(take).collect();
             table.bytes.store(bytes, SeqCst);
-            let (rows, is_settled) =
-                (slots.iter().map(|it| it.live().rows).sum(), !table.is_stored());
+            let (rows, is_settled) = (slots.iter().map(SlotRows::len).sum(), !table.is_stored());
             if let Err(refused) = adopt(ResidentTable { table: id, slots, spare_bytes, is_settled })
             {
                 table.put_back(refused.slots);
@@ -107,7 +105,7 @@ impl Table {
         self.is_held_whole() && !self.status.lock().is_leaving
     }
 
-    fn put_back(&self, slots: Vec<PackedRows>) {
+    fn put_back(&self, slots: Vec<SlotRows>) {
         self.bytes.store(0, SeqCst);
         (self.first_slot..)
             .zip(slots)

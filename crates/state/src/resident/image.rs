@@ -20,7 +20,7 @@ use std::path::PathBuf;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{Lineage, Stamp};
-use ledgerline_engine::packed::{PackedRows, Records};
+use ledgerline_engine::SlotRows;
 use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 use ledgerline_support::disk::BackgroundFile;
@@ -31,6 +31,7 @@ use super::most;
 use crate::StateStore;
 use crate::files::staging_path;
 use crate::folder::Owner;
+use crate::packed::Records;
 use crate::tables::Tables;
 
 /// A small table that changes all the time is not worth an image at every checkpoint.
@@ -108,14 +109,16 @@ impl Image<'_> {
     }
 
     /// Adds the next few slots.
-    pub fn push(&mut self, slots: &[PackedRows]) -> io::Result<()> {
+    pub fn push(&mut self, slots: &[SlotRows]) -> io::Result<()> {
         let mut records = Records::default();
         for slot in slots {
-            let size = slot.live();
-            records.0.extend_from_slice(&(size.record_bytes as u32).to_le_bytes());
+            let start = records.0.len();
+            records.0.extend_from_slice(&[0; 4]);
             slot.iter().for_each(|(key, row)| records.push(key, row));
-            self.rows += size.rows;
-            self.index.bytes += size.packed_bytes() * 4 / 3;
+            let length = (records.0.len() - start - 4) as u32;
+            records.0[start..start + 4].copy_from_slice(&length.to_le_bytes());
+            self.rows += slot.len();
+            self.index.bytes += slot.memory_bytes();
         }
         let bytes = lz4_flex::block::compress_prepend_size(&records.0);
         let (first, start) = (self.slots_left().start, self.bytes());
@@ -207,7 +210,7 @@ impl Tables {
                     let (length, after) =
                         rest.split_first_chunk().expect("a block holds its slots");
                     let (records, after) = after.split_at(u32::from_le_bytes(*length) as usize);
-                    let rows = PackedRows::of(&Records(records.into()), slot.into());
+                    let rows = Records(records.into()).to_slot(slot);
                     table.edit(slot, |held| *held = Some(rows));
                     rest = after;
                 }

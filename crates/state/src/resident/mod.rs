@@ -22,13 +22,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_checkpoints::Row;
-use ledgerline_engine::MOST_RESIDENT_SLOT_BYTES;
-use ledgerline_engine::packed::{PackedRows, Size, key_hash};
+use ledgerline_engine::{MOST_RESIDENT_SLOT_BYTES, SlotRows};
 use ledgerline_protocol::Epoch;
 use parking_lot::{Mutex, RwLock};
 
 pub use self::image::Image;
-use crate::cache::{GROUP_KEYS, touch};
 
 /// A table that was evicted sits out twice as many checkpoints each time, up to this many.
 const LONGEST_REST: u32 = 256;
@@ -45,7 +43,7 @@ pub(super) struct Table {
     /// Changes share it, and moves take it alone. It is taken before a writer's turn.
     pub moving: RwLock<()>,
     first_slot: u16,
-    slots: Box<[RwLock<Option<PackedRows>>]>,
+    slots: Box<[RwLock<Option<SlotRows>>]>,
     /// How many slots are here.
     held: AtomicUsize,
     /// What they take, or what the engine last said that they do.
@@ -127,10 +125,10 @@ impl Table {
     }
 
     /// Changes a slot, and keeps the counts true.
-    fn edit<T>(&self, slot: u16, edit: impl FnOnce(&mut Option<PackedRows>) -> T) -> T {
+    fn edit<T>(&self, slot: u16, edit: impl FnOnce(&mut Option<SlotRows>) -> T) -> T {
         let slot = &mut *self.slots[usize::from(slot - self.first_slot)].write();
-        let measure = |it: &Option<PackedRows>| {
-            (usize::from(it.is_some()), it.as_ref().map_or(0, PackedRows::memory_bytes))
+        let measure = |it: &Option<SlotRows>| {
+            (usize::from(it.is_some()), it.as_ref().map_or(0, SlotRows::memory_bytes))
         };
         let (before, result, after) = (measure(slot), edit(slot), measure(slot));
         self.held.fetch_add(after.0.wrapping_sub(before.0), SeqCst);
@@ -140,14 +138,14 @@ impl Table {
 
     /// Drops the slots that are here. A table that RocksDB lacks gets empty ones.
     pub fn clear(&self, slots: Range<u16>) {
-        let empty = || (!self.is_stored()).then(PackedRows::default);
+        let empty = || (!self.is_stored()).then(SlotRows::default);
         slots.for_each(|slot| self.edit(slot, |rows| *rows = empty()));
     }
 }
 
 impl Residents {
     /// What each table takes, even if it is empty.
-    pub const BYTES_PER_SLOT: usize = size_of::<RwLock<Option<PackedRows>>>();
+    pub const BYTES_PER_SLOT: usize = size_of::<RwLock<Option<SlotRows>>>();
 
     pub fn new(tables: usize, slots: &Range<u16>) -> Residents {
         let table = |_| Table {
@@ -194,7 +192,7 @@ impl Residents {
         // A thread of low priority may have it, so it is worth a wait only if RocksDB lacks it.
         let slot = slot.try_read().or_else(|| (!table.is_stored()).then(|| slot.read()));
         let (rows, key) = (slot.as_deref().and_then(Option::as_ref), &key[KEY_PREFIX_BYTES..]);
-        rows.map(|rows| found(rows.get(key_hash(key), key, false))).is_some()
+        rows.map(|rows| found(rows.get(key))).is_some()
     }
 
     /// Applies sorted changes to those of a table's slots that are here. If they outgrow their
@@ -207,28 +205,16 @@ impl Residents {
     ) -> bool {
         let (mut rows, mut group) = (rows.peekable(), Vec::new());
         while let Some(slot) = rows.peek().map(|(key, _)| slot_of(key)) {
-            let mut size = Size::default();
+            let mut bytes = 0;
             while let Some((key, row)) =
-                rows.next_if(|(key, _)| slot_of(key) == slot && size.record_bytes < GROUP_BYTES)
+                rows.next_if(|(key, _)| slot_of(key) == slot && bytes < GROUP_BYTES)
             {
-                let key = &key[KEY_PREFIX_BYTES..];
-                size = size.plus(Size::of_row(key, row.unwrap_or_default()));
-                group.push((key_hash(key), key, row));
+                bytes += key.len() + row.map_or(0, <[u8]>::len);
+                group.push((&key[KEY_PREFIX_BYTES..], row));
             }
             let fits = table.edit(slot, |rows| {
                 let Some(rows) = rows else { return true };
-                if rows.live().rows == 0 {
-                    rows.grow(size, slot.into());
-                }
-                for group in group.chunks(GROUP_KEYS) {
-                    touch(group.iter().map(|&(hash, ..)| (&*rows, hash)));
-                    for &(hash, key, row) in group {
-                        match row {
-                            Some(row) => assert!(rows.set(hash, key, row, slot.into())),
-                            None => rows.remove(hash, key),
-                        }
-                    }
-                }
+                rows.set_all(&group, slot.into());
                 rows.memory_bytes() <= MOST_RESIDENT_SLOT_BYTES
                     && self.bytes() <= most(memory_bytes)
             });

@@ -3,14 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
-use ledgerline_engine::packed::{PackedRows, Records, Size};
-use ledgerline_engine::{MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES};
+use ledgerline_engine::{MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, SlotRows};
 use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 
 use super::{Lag, Status, Table};
 use crate::error::{Result, StateStoreError};
 use crate::files::Files;
+use crate::packed::{Records, Size};
 use crate::tables::Tables;
 
 /// RocksDB counts overwritten rows too, which seldom makes a large table seem this much larger.
@@ -139,13 +139,14 @@ impl Tables {
             })?;
             self.rebalance();
         }
-        let sizes = table.slots.iter().filter_map(|slot| Some(slot.read().as_ref()?.live()));
+        let size_of = |rows: &SlotRows| Size::of_rows(rows.len(), rows.memory_bytes());
+        let sizes = table.slots.iter().filter_map(|slot| slot.read().as_ref().map(size_of));
         let size = sizes.fold(Size::default(), Size::plus);
         let is_fit = size.record_bytes <= size.rows * MOST_RESIDENT_ROW_BYTES / 2;
         is_fit.then_some(()).ok_or(Refusal::Unfit)
     }
 
-    fn scan_slot(&self, table: TableId, slot: u16) -> Result<PackedRows, Refusal> {
+    fn scan_slot(&self, table: TableId, slot: u16) -> Result<SlotRows, Refusal> {
         let (mut cursor, mut records) =
             (self.database.scan(table, &(slot..slot + 1)), Records::default());
         let mut size = Size::default();
@@ -158,7 +159,7 @@ impl Tables {
             cursor.next();
         }
         let failed = |error| Refusal::Failed(self.folder.tables_error("scan a table", error));
-        cursor.status().map(|()| PackedRows::of(&records, slot.into())).map_err(failed)
+        cursor.status().map(|()| records.to_slot(slot)).map_err(failed)
     }
 
     /// Makes RocksDB the home of a table, if that is leaving. Its changes wait meanwhile, and its
@@ -198,9 +199,8 @@ impl Tables {
         let (table, mut files, mut key) = (self.residents.of(id), Files::new(self, id), Vec::new());
         for &slot in slots {
             let held = table.slots[usize::from(slot - table.first_slot)].read();
-            let mut rows: Vec<_> = held.iter().flat_map(PackedRows::iter).collect();
-            // Most rows are still in the order in which they were loaded.
-            rows.sort_by_key(|&(key, _)| key);
+            let mut rows: Vec<_> = held.iter().flat_map(SlotRows::iter).collect();
+            rows.sort_unstable_by_key(|&(key, _)| key);
             let loses_one = planted!("a-row-is-lost-as-its-table-is-written-out") && slot % 4 == 0;
             for (rest, row) in rows.into_iter().skip(loses_one.into()) {
                 key.clear();

@@ -8,8 +8,7 @@ use std::time::Duration;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_config::identity::{Configuration, Identity, KafkaIdentity};
-use ledgerline_engine::packed::{PackedRows, key_hash};
-use ledgerline_engine::{EvictedTable, Fetch, Input, ResidentTable};
+use ledgerline_engine::{EvictedTable, Fetch, Input, ResidentTable, SlotRows};
 use ledgerline_protocol::{Epoch, Layout, ShardId};
 use ledgerline_state::{Resources, StateStore, StateStoreError, Writer};
 use rand::rngs::StdRng;
@@ -194,10 +193,7 @@ impl Engine {
             };
             let (slot, key) =
                 (&mut table.slots[usize::from(slot_of(key))], &key[KEY_PREFIX_BYTES..]);
-            match row {
-                Some(row) => assert!(slot.set(key_hash(key), key, row, 0)),
-                None => slot.remove(key_hash(key), key),
-            }
+            slot.set(key, row.as_deref(), 0);
         }
     }
 
@@ -206,7 +202,7 @@ impl Engine {
     pub fn review(&self, store: &StateStore) -> Vec<TableId> {
         let slots =
             |id| self.tables.iter().filter(move |it| it.table == id).flat_map(|it| &it.slots);
-        let bytes_of = |id| slots(id).map(PackedRows::memory_bytes).sum();
+        let bytes_of = |id| slots(id).map(SlotRows::memory_bytes).sum();
         let inputs = store.review_tables(store.epoch().unwrap(), bytes_of).into_iter();
         inputs
             .filter_map(|it| if let Input::Room(id, None) = it { Some(id) } else { None })

@@ -37,7 +37,7 @@ fn checkpoint(rig: &mut Rig, engine: &mut Engine, changes: &Changes) {
 #[test]
 fn a_resident_table_leaves_rocksdb_once_it_has_changed_and_is_written_out_when_evicted() {
     let (mut rig, mut engine) = resident(AMPLE_BYTES);
-    assert_eq!(engine.tables[0].slots.iter().map(|slot| slot.live().rows).sum::<usize>(), 8_000);
+    assert_eq!(engine.tables[0].slots.iter().map(|slot| slot.len()).sum::<usize>(), 8_000);
     checkpoint(&mut rig, &mut engine, &changes(0..10, 2));
     assert!(rig.store.report().tables[0].disk_bytes > 0, "a few changes prove nothing");
     checkpoint(&mut rig, &mut engine, &changes(4_000..12_000, 3));

@@ -225,11 +225,13 @@ impl World<'_> {
         };
         let ever_resident = &self.process(id).residence.ever_resident;
         let is_stored = |key: &[u8]| !ever_resident.contains(&table_of(key).0);
-        let distinct = own.keys().filter(|key| is_stored(key)).count()
-            == part.rows.iter().filter(|(key, _)| is_stored(key)).count();
+        // A new row is logged, and changes in place from its second write on.
+        let mut copies = BTreeMap::<&[u8], usize>::new();
+        part.rows.iter().for_each(|(key, _)| *copies.entry(key).or_default() += 1);
+        let is_compact = copies.iter().all(|(key, &copies)| copies <= 2 || !is_stored(key));
         let owned =
             content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
-        check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
+        check!(is_compact && owned, Conduct, "{node} saved a row thrice, or another shard's");
         let first = self.checkpoint_store.parts.get(&(epoch, node.shard));
         let agrees = first.is_none_or(|first| first.content == content);
         if !agrees && first.is_some_and(|first| part.build.is_none() || first.build != part.build) {

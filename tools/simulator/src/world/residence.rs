@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
-use ledgerline_engine::packed::{PackedRows, key_hash};
-use ledgerline_engine::{EvictedTable, Input, ResidentTable};
+use ledgerline_engine::{EvictedTable, Input, ResidentTable, SlotRows};
 
 use super::World;
 use super::process::ProcessId;
@@ -20,7 +19,7 @@ pub struct Residence {
     hand_over_percent: u64,
     recall_percent: u64,
     resident: BTreeSet<u8>,
-    /// Only these tables may have a key twice in a checkpoint's part.
+    /// Only these tables may have a key more than twice in a checkpoint's part.
     pub ever_resident: BTreeSet<u8>,
     /// The tables that came back with their rows, which follow the disk's checkpoints from then on.
     cached: BTreeMap<u8, Tables>,
@@ -79,15 +78,11 @@ impl World<'_> {
             let stored = cached.unwrap_or(self.checkpoint_store.tables(disk));
             let flushed = flushed.iter().filter(|_| cached.is_none());
             let rows = stored.iter().map(|(key, row)| (key, Some(row)));
-            let mut slots: Vec<_> = owned.clone().map(|_| PackedRows::default()).collect();
+            let mut slots: Vec<_> = owned.clone().map(|_| SlotRows::default()).collect();
             for (key, row) in rows.chain(flushed.map(|(key, row)| (key, row.as_ref()))) {
                 if table_of(key) == table && owned.contains(&slot_of(key)) {
                     let slot = &mut slots[usize::from(slot_of(key) - owned.start)];
-                    let key = &key[KEY_PREFIX_BYTES..];
-                    match row {
-                        Some(row) => assert!(slot.set(key_hash(key), key, row, 0)),
-                        None => slot.remove(key_hash(key), key),
-                    }
+                    slot.set(&key[KEY_PREFIX_BYTES..], row.map(|row| &row[..]), 0);
                 }
             }
             let spare_bytes = residence.dice.pick(&[0, 300, 5_000, 1 << 30, 1 << 30]);

@@ -1,6 +1,11 @@
 //! The rows that a shard has written, on their way to a checkpoint or the state store.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use ledgerline_api::erased::{SLOTS, table_of};
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::saved::{SavedChanges, write_hash};
 
 use super::generation::{Generation, Overflow};
 use super::index::NextIndex;
@@ -10,35 +15,47 @@ use crate::Spill;
 #[derive(Clone)]
 pub struct Changes {
     /// One for each range of slots.
-    pub(super) generations: Vec<Arc<Generation>>,
+    pub(super) generations: Vec<(Range<u16>, Arc<Generation>)>,
     /// Where to keep a copy that is too large for memory.
     pub spill: Spill,
 }
 
 impl Changes {
-    /// Changes that belong to no replica, for testing a checkpointer. Their keys must be distinct.
+    /// Changes that belong to no replica, for testing a checkpointer.
     pub fn of<'a>(changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Changes {
-        let mut rows = Generation::new(NextIndex::default().take(0), Overflow::default());
+        let overflow = Overflow { after_bytes: u64::MAX, spill: Spill::default() };
+        let mut rows = Generation::new(NextIndex::default().take(0), overflow);
         for (key, row) in changes {
-            let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
-            rows.set(cell, row);
+            rows.add_to_sum(table_of(key), write_hash(Epoch(0), key, row));
+            rows.log_resident_write((key, row));
         }
-        Changes { generations: vec![Arc::new(rows)], spill: Spill::default() }
+        rows.seal();
+        Changes { generations: vec![(0..SLOTS, Arc::new(rows))], spill: Spill::default() }
+    }
+
+    /// What each range of slots has written. This copies the rows that are not in a log, so it is no
+    /// work for the engine's thread.
+    pub fn ranges(&self) -> Vec<SavedChanges> {
+        let saved = |(slots, rows): &(Range<u16>, Arc<Generation>)| SavedChanges {
+            slots: slots.clone(),
+            tables: rows.saved(),
+        };
+        self.generations.iter().map(saved).collect()
     }
 
     /// Whether they are too large for memory.
     pub fn have_spilled(&self) -> bool {
-        self.generations.iter().any(|rows| rows.has_spilled())
+        self.generations.iter().any(|(_, rows)| rows.has_spilled())
     }
 
     /// Checks the spilled rows again, for a reader that has copied them.
     pub fn check(&self) {
-        self.generations.iter().for_each(|rows| rows.check());
+        self.generations.iter().for_each(|(_, rows)| rows.check());
     }
 
     /// No more rows than this were written.
     pub fn most_rows(&self) -> usize {
-        self.generations.iter().map(|rows| rows.cells() + rows.log.writes).sum()
+        self.generations.iter().map(|(_, rows)| rows.most_writes()).sum()
     }
 
     /// The rows; `None` if one was deleted. A key may come several times, and then its last value
@@ -52,6 +69,6 @@ impl Changes {
         &self,
     ) -> impl Iterator<Item = impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone + Send> + Clone + Send
     {
-        self.generations.iter().map(|rows| rows.changes())
+        self.generations.iter().map(|(_, rows)| rows.changes(|_| true))
     }
 }

@@ -3,21 +3,32 @@
 use ledgerline_protocol::codec::{Put, Reader};
 use ledgerline_protocol::{Epoch, RangeId};
 
+use super::generations::Era;
 use super::{Asker, PinnedScan};
 
 /// Distinct stored keys whose rows a replica needs, or else a [scan](Fetch::scan).
 ///
-/// No checkpoint that the state store has yet to take in changes any of them, so it does not matter
-/// whether the state store takes one in meanwhile.
+/// It does not matter whether the state store takes in a checkpoint meanwhile.
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub(crate) epoch: Epoch,
-    /// Each key's range of slots and its cell there. Empty if the rows are not to be kept.
-    pub(crate) cells: Vec<(RangeId, u32)>,
+    pub(super) purpose: Purpose,
     pub(crate) most_bytes: usize,
     pub(crate) count: usize,
     pub(crate) keys: Vec<u8>,
     pub(crate) scan: Option<Box<PinnedScan>>,
+}
+
+/// Where a fetch's answer goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// It belongs to no replica.
+    #[default]
+    Unused,
+    /// To the range that has sent for the rows in this era, ahead of need or else for a read.
+    Rows { range: RangeId, era: Era, is_demand: bool },
+    /// To whoever has started the scan with this index.
+    Page(Asker, usize),
 }
 
 impl Fetch {
@@ -58,7 +69,7 @@ impl Fetch {
     /// few: at least one, and at least [`Fetch::most_bytes`].
     pub fn answer(&self) -> Fetched {
         let rows = Vec::with_capacity(self.count * 16);
-        Fetched { epoch: self.epoch, cells: self.cells.clone(), scan: None, rows }
+        Fetched { epoch: self.epoch, purpose: self.purpose, keys: self.keys.clone(), rows }
     }
 }
 
@@ -66,9 +77,9 @@ impl Fetch {
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(crate) epoch: Epoch,
-    pub(crate) cells: Vec<(RangeId, u32)>,
-    /// The scan whose page `rows` is, by its index.
-    pub(crate) scan: Option<(Asker, usize)>,
+    pub(super) purpose: Purpose,
+    pub(super) keys: Vec<u8>,
+    /// The rows, or a scan's page.
     pub(crate) rows: Vec<u8>,
 }
 

@@ -1,36 +1,73 @@
-//! A *generation* holds the rows that a shard has touched between two checkpoints. It is a map that
-//! only grows, in small steps, and is freed all at once. The rows of resident tables have no cells
-//! here, only a log of their writes.
+//! A *generation* holds the rows that a range has touched between two checkpoints. It is a map that
+//! only grows, in small steps, and is freed all at once.
+//!
+//! | a row that is | lies in |
+//! | --- | --- |
+//! | written in a resident table | the log, where nothing looks for it |
+//! | new, small and unordered | the log, where the index finds it |
+//! | anything else, such as fetched or written again | a *cell*, where it changes in place |
+//!
+//! A row that is both in the log and in a written cell has its last value in the cell.
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 
-use ledgerline_protocol::{Scan, Spillable};
+use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_protocol::saved::{Row, TableChanges, put_row, row_bytes};
+use ledgerline_protocol::{Epoch, Scan};
 
-use super::index::{CellId, Index};
-use super::scan::{Write, in_order_of, merge};
+use super::arena::{Arena, ArenaAddress};
+use super::index::{Index, RowId};
+use super::prefetch::prefetch;
+use super::scan::{in_order_of, merge};
 use super::sort_key::SortKey;
-use super::write_log::WriteLog;
+use super::write_log::{LARGEST_BLOCK_BYTES, Position, WriteLog};
 use crate::Spill;
 
-/// With its share of the index.
-const CELL_BYTES: usize = size_of::<Cell>() + 16;
+/// What a row takes in the index.
+const INDEXED_BYTES: usize = 16;
+const CELL_BYTES: usize = size_of::<Cell>();
 const CELLS_PER_BLOCK: usize = 8192;
-const FIRST_BLOCK_BYTES: usize = 4 << 10;
-const LARGEST_BLOCK_BYTES: usize = 1 << 20;
+/// Marks a [`RowId`] that is a position in the log.
+const LOGGED: RowId = 1 << 31;
+/// A larger row is not worth having twice, if it should be written again.
+const MOST_LOGGED_ROW_BYTES: usize = 512;
+
+/// Cells are numbered in the order in which they were added.
+pub(super) type CellId = u32;
+
+/// Where the index has found a row.
+#[derive(Clone, Copy)]
+pub(super) enum Found {
+    Cell(CellId),
+    Logged(Position),
+}
 
 pub(super) struct Generation {
     index: Index,
+    /// How many rows the index has.
+    indexed: usize,
     cells: Vec<Vec<Cell>>,
-    count: usize,
+    cell_count: usize,
     /// Apart from the rows, so that finding and sorting keys does not page in rows that are spilled.
     keys: Arena,
     rows: Arena,
     ordered: Ordered,
-    /// A row that is both here and in a written cell has its last value in the cell.
-    pub log: WriteLog,
+    log: WriteLog,
+    /// How many of the log's writes are to resident tables.
+    resident_writes: usize,
+    overflow: Overflow,
     /// The size of what was flushed before it, since the last checkpoint.
     pub flushed_bytes: u64,
+    /// The [era](super::generations::Era) that began with its last write.
+    pub written_at: u64,
+}
+
+/// What a generation does with its blocks once it is large.
+#[derive(Clone, Default)]
+pub(super) struct Overflow {
+    /// Its cells' keys may take a quarter of this, and their rows and the log share the rest.
+    pub after_bytes: u64,
+    pub spill: Spill,
 }
 
 /// The written cells of ordered tables, and the memory that this takes.
@@ -47,6 +84,7 @@ type ByKey = BTreeMap<SortKey, CellId>;
 struct Cell {
     key: ArenaAddress,
     row: ArenaAddress,
+    /// While it is unfilled, the low bits of the earliest epoch that has sent for its row.
     row_bytes: u32,
     /// How long a row fits at `row`.
     room_bytes: u32,
@@ -57,117 +95,173 @@ struct Cell {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
+    /// Only the state store knows the row.
     Unfilled,
-    /// The prefetch had no room for the row, and nothing has written it since.
-    InStore,
+    /// The same, and an epoch has sent for it. The answer may have had no room for it.
+    SentFor,
     Absent,
     Present,
 }
 
+impl Found {
+    #[inline]
+    fn of(id: RowId) -> Found {
+        if id & LOGGED == 0 { Found::Cell(id) } else { Found::Logged(id ^ LOGGED) }
+    }
+}
+
 impl Generation {
     pub fn new(index: Index, overflow: Overflow) -> Generation {
-        let log = WriteLog::new(overflow.clone());
-        let overflow = Overflow { after_bytes: overflow.after_bytes / 2, ..overflow };
-        let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
-        // A cell that has no row yet points into this empty block.
-        let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
-        let (cells, count, ordered, flushed_bytes) = Default::default();
-        Generation { index, cells, count, keys, rows, ordered, log, flushed_bytes }
+        Generation {
+            index,
+            indexed: 0,
+            cells: Vec::new(),
+            cell_count: 0,
+            keys: Arena::new(overflow.spill.clone()),
+            rows: Arena::new(overflow.spill.clone()),
+            ordered: Ordered::default(),
+            log: WriteLog::new(overflow.spill.clone()),
+            resident_writes: 0,
+            overflow,
+            flushed_bytes: 0,
+            written_at: 0,
+        }
     }
 
     /// Whether its keys, rows or log have outgrown their share of the memory.
     pub fn has_spilled(&self) -> bool {
-        !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty() || self.log.has_spilled()
+        self.keys.spilled_bytes + self.rows.spilled_bytes + self.log.spilled_bytes > 0
     }
 
     /// Checks all of it that is spilled.
     pub fn check(&self) {
-        let blocks = self.keys.spilled.values().chain(self.rows.spilled.values());
-        blocks.chain(&self.log.full).for_each(|block| block.read(|_| ()));
+        self.keys.check();
+        self.rows.check();
+        self.log.check();
     }
 
-    pub fn cells(&self) -> usize {
-        self.count
+    /// How many rows can be found.
+    pub fn indexed(&self) -> usize {
+        self.indexed
+    }
+
+    /// It has no more writes than this.
+    pub fn most_writes(&self) -> usize {
+        self.cell_count + self.log.writes()
+    }
+
+    fn bookkeeping_bytes(&self) -> u64 {
+        (self.indexed * INDEXED_BYTES + self.cell_count * CELL_BYTES + self.ordered.bytes) as u64
     }
 
     /// What waits for its checkpoint, in memory or not.
     pub fn bytes(&self) -> u64 {
-        let bytes = self.count * CELL_BYTES + self.keys.bytes + self.rows.bytes + self.log.bytes;
-        self.flushed_bytes + (bytes + self.ordered.bytes) as u64
+        let bytes = self.keys.bytes + self.rows.bytes + self.log.bytes;
+        self.flushed_bytes + self.bookkeeping_bytes() + bytes as u64
     }
 
-    /// The memory that it takes, or would if its logged writes had to be given cells.
+    /// The memory that it takes, or would if its resident tables left, so that their writes needed cells.
     pub fn memory_bytes(&self) -> u64 {
-        let unspilled = |arena: &Arena| arena.overflow.after_bytes.min(arena.bytes as u64);
-        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.ordered.bytes;
-        bytes as u64 + self.log.memory_bytes() + unspilled(&self.keys) + unspilled(&self.rows)
+        let reserve_bytes = self.resident_writes * (CELL_BYTES + INDEXED_BYTES);
+        let blocks = self.keys.memory_bytes() + self.rows.memory_bytes() + self.log_memory_bytes();
+        self.bookkeeping_bytes() + reserve_bytes as u64 + blocks.min(self.overflow.after_bytes)
     }
 
     #[inline]
-    pub fn find(&self, hash: u64, key: &[u8]) -> Option<CellId> {
-        self.index.candidates(hash).find(|&cell| self.key(self.cell(cell)) == key)
-    }
-
-    /// Brings all that finding these hashes will need into the CPU's cache. Each pass loads what
-    /// the next one reads, and its loads don't depend on one another, so they are awaited together.
-    pub fn warm(&self, hashes: &[u64], found: &mut Vec<CellId>) {
-        black_box(hashes.iter().fold(0, |all, &hash| all ^ self.index.touch(hash)));
-        found.clear();
-        found.extend(hashes.iter().filter_map(|&hash| self.index.candidates(hash).next()));
-        let cells = found.iter().map(|&cell| self.cell(cell));
-        black_box(cells.clone().fold(0, |all, cell| all ^ cell.key_bytes));
-        let touch = |arena: &Arena, ArenaAddress { block, offset }| {
-            arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
-        };
-        black_box(
-            cells.fold(0, |all, cell| {
-                all ^ touch(&self.keys, cell.key) ^ touch(&self.rows, cell.row)
-            }),
-        );
+    fn log_memory_bytes(&self) -> u64 {
+        (self.log.bytes - self.log.spilled_bytes) as u64
     }
 
     #[inline]
-    pub fn find_or_add(&mut self, hash: u64, key: &[u8]) -> CellId {
-        self.find(hash, key).unwrap_or_else(|| self.add(hash, key))
+    pub fn find(&self, hash: u64, key: &[u8]) -> Option<Found> {
+        self.index.candidates(hash).map(Found::of).find(|&found| match found {
+            Found::Cell(cell) => self.key(self.cell(cell)) == key,
+            Found::Logged(position) => self.log.get(position).0 == key,
+        })
     }
 
-    /// Adds an unfilled cell for a key that has none.
+    /// Begins to load the place where a search for this hash starts.
     #[inline]
-    pub fn add(&mut self, hash: u64, key: &[u8]) -> CellId {
-        let cell = CellId::try_from(self.count).expect("a checkpoint comes long before 2^32 rows");
-        if self.count.is_multiple_of(CELLS_PER_BLOCK) {
+    pub fn prefetch_index(&self, hash: u64) {
+        self.index.prefetch(hash);
+    }
+
+    #[inline]
+    pub fn prefetch_cell(&self, cell: CellId) {
+        prefetch(&self.cells[cell as usize / CELLS_PER_BLOCK], cell as usize % CELLS_PER_BLOCK);
+    }
+
+    /// Begins to load the cells that these hashes most likely have, and then their keys and rows. The
+    /// index should be on its way already.
+    pub fn prefetch_rows(&self, hashes: impl Iterator<Item = u64>, cells: &mut Vec<CellId>) {
+        cells.clear();
+        let likely = hashes.filter_map(|hash| self.index.candidates(hash).next());
+        cells.extend(likely.filter(|id| id & LOGGED == 0).inspect(|&id| self.prefetch_cell(id)));
+        for cell in cells.iter().map(|&cell| self.cell(cell)) {
+            self.keys.prefetch(cell.key);
+            self.rows.prefetch(cell.row);
+        }
+    }
+
+    /// The key's cell. If that is new it is unfilled, and hides the key's row in the log.
+    #[inline]
+    pub fn cell_for(&mut self, hash: u64, key: &[u8]) -> CellId {
+        self.make_cell(self.find(hash, key), hash, key)
+    }
+
+    /// The same, given what [`Generation::find`] says.
+    #[inline]
+    pub fn make_cell(&mut self, found: Option<Found>, hash: u64, key: &[u8]) -> CellId {
+        let cell = CellId::try_from(self.cell_count).ok().filter(|&cell| cell < LOGGED / 2);
+        let cell = cell.expect("a checkpoint comes long before 2^30 rows");
+        match found {
+            Some(Found::Cell(cell)) => return cell,
+            Some(Found::Logged(position)) => self.index.replace(hash, position | LOGGED, cell),
+            None => self.index.insert(hash, cell),
+        }
+        self.indexed += usize::from(found.is_none());
+        if self.cell_count.is_multiple_of(CELLS_PER_BLOCK) {
             self.cells.push(Vec::with_capacity(CELLS_PER_BLOCK));
         }
-        let place = self.keys.push(key, key.len());
-        self.cells[self.count / CELLS_PER_BLOCK].push(Cell {
-            key: place,
-            row: ArenaAddress { block: 0, offset: 0 },
+        self.cells[self.cell_count / CELLS_PER_BLOCK].push(Cell {
+            key: self.keys.push(key, key.len(), self.overflow.after_bytes / 4),
+            row: ArenaAddress::default(),
             row_bytes: 0,
             room_bytes: 0,
             key_bytes: u16::try_from(key.len()).expect("keys are short"),
             state: State::Unfilled,
             written: false,
         });
-        self.count += 1;
-        self.index.insert(hash, cell);
+        self.cell_count += 1;
         cell
     }
 
-    /// A cell's row or absence. `None` if only the state store knows.
+    /// A row or its absence. `None` if only the state store knows.
     #[inline]
-    pub fn get(&self, cell: CellId) -> Option<Option<&[u8]>> {
-        let cell = self.cell(cell);
-        (cell.state != State::InStore).then(|| self.row(cell))
+    pub fn get(&self, found: Found) -> Option<Option<&[u8]>> {
+        match found {
+            Found::Cell(cell) => self.row(self.cell(cell)),
+            Found::Logged(position) => Some(self.log.get(position).1),
+        }
     }
 
+    /// The same for a key.
     #[inline]
-    pub fn is_unfilled(&self, cell: CellId) -> bool {
-        self.cell(cell).state == State::Unfilled
+    pub fn look_up(&self, hash: u64, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.get(self.find(hash, key)?)
     }
 
-    pub fn leave_in_store(&mut self, cell: CellId) {
-        let cell = cell as usize;
-        self.cells[cell / CELLS_PER_BLOCK][cell % CELLS_PER_BLOCK].state = State::InStore;
+    /// Says whether an epoch must send for a cell's row, and notes that it does. It need not if the
+    /// cell is filled, or if an epoch that is no later has sent for it.
+    #[inline]
+    pub fn send_for(&mut self, cell: CellId, epoch: Epoch) -> bool {
+        let cell = cell_mut(&mut self.cells, cell);
+        let is_earlier = (epoch.0 as u32).wrapping_sub(cell.row_bytes).cast_signed() < 0;
+        let must = cell.state == State::Unfilled || cell.state == State::SentFor && is_earlier;
+        if must {
+            (cell.state, cell.row_bytes) = (State::SentFor, epoch.0 as u32);
+        }
+        must
     }
 
     /// Gives a cell the value that it had before this generation.
@@ -176,13 +270,51 @@ impl Generation {
         self.put(cell, row, false);
     }
 
+    /// Writes to a cell.
     #[inline]
-    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>) {
+    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>, is_ordered: bool) {
+        if is_ordered {
+            self.keep_in_order(cell, row.is_some());
+        }
         self.put(cell, row, true);
     }
 
+    /// Writes to a key, which need not have a cell.
+    #[inline]
+    pub fn set_by_key(&mut self, hash: u64, (key, row): Row, is_ordered: bool) {
+        let found = self.find(hash, key);
+        let is_small = row.is_none_or(|row| row.len() <= MOST_LOGGED_ROW_BYTES);
+        if found.is_none() && is_small && !is_ordered && self.log.has_positions() {
+            let position = self.append((key, row));
+            self.index.insert(hash, position | LOGGED);
+            self.indexed += 1;
+        } else {
+            let cell = self.make_cell(found, hash, key);
+            self.set(cell, row, is_ordered);
+        }
+    }
+
+    /// Notes a write that a resident table has had.
+    #[inline(always)]
+    pub fn log_resident_write(&mut self, write: Row) {
+        self.append(write);
+        self.resident_writes += 1;
+    }
+
+    #[inline(always)]
+    fn append(&mut self, write: Row) -> Position {
+        let Generation { log, rows, overflow, .. } = self;
+        log.push(write, || (overflow.after_bytes / 4 * 3).saturating_sub(rows.memory_bytes()))
+    }
+
+    /// Adds to a table's sum of writes.
+    #[inline(always)]
+    pub fn add_to_sum(&mut self, table: TableId, hash: u64) {
+        self.log.add_to_sum(table, hash);
+    }
+
     /// Lets scans find a cell that is about to get a row, or else to be deleted.
-    pub fn keep_in_order(&mut self, id: CellId, gets_row: bool) {
+    fn keep_in_order(&mut self, id: CellId, gets_row: bool) {
         let cell = *self.cell(id);
         let key = self.keys.get(cell.key, cell.key_bytes.into());
         let Ordered { rows, deletes, bytes } = &mut self.ordered;
@@ -197,48 +329,102 @@ impl Generation {
     }
 
     /// The writes within a scan's bounds, in its order.
-    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
         let runs = [&self.ordered.rows, &self.ordered.deletes].map(|it| self.within(it, scan));
         merge(runs.into_iter(), scan.is_descending)
     }
 
     /// The same without the deletes.
-    pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+    pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
         self.within(&self.ordered.rows, scan)
     }
 
-    fn within<'a>(&'a self, cells: &'a ByKey, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+    fn within<'a>(&'a self, cells: &'a ByKey, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
         let cells = cells.range(SortKey::new(&scan.start)..SortKey::new(&scan.end));
-        let cells = in_order_of(scan, cells).map(|(_, &cell)| self.cell(cell));
-        cells.map(|cell| (self.key(cell), self.row(cell)))
+        in_order_of(scan, cells).map(|(_, &cell)| self.write_in(self.cell(cell)))
     }
 
-    /// Moves the writes to some keys from their cells to the log, where later ones will follow them.
-    pub fn log_writes(&mut self, is_moved: impl Fn(&[u8]) -> bool) {
-        let Generation { cells, keys, rows, log, .. } = self;
-        for cell in cells.iter_mut().flatten().filter(|cell| cell.written) {
-            let key = keys.get(cell.key, cell.key_bytes.into());
-            if is_moved(key) {
-                let is_present = cell.state == State::Present;
-                log.push(key, is_present.then(|| rows.get(cell.row, cell.row_bytes as usize)));
-                cell.written = false;
+    /// Moves a table's writes from their cells to the log, where later ones will follow them.
+    pub fn log_writes(&mut self, table: TableId) {
+        let (mut key, mut row) = (Vec::new(), Vec::new());
+        for id in 0..self.cell_count as CellId {
+            let cell = self.cell(id);
+            if cell.written && table_of(self.key(cell)) == table {
+                let write = self.write_in(cell);
+                write.0.clone_into(&mut key);
+                let row = write.1.map(|bytes| bytes.clone_into(&mut row)).map(|()| &row[..]);
+                self.log_resident_write((&key, row));
+                cell_mut(&mut self.cells, id).written = false;
             }
         }
     }
 
-    /// The writes, of which a key's last counts.
-    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
+    /// Gives a cell to each of a table's rows that is in the log, with its last value there. The
+    /// writes stay in the log, for their checkpoint.
+    pub fn index_log(&mut self, table: TableId, hash: impl Fn(&[u8]) -> u64) {
+        let log = std::mem::take(&mut self.log);
+        for (key, row) in log.iter(|it| it == table) {
+            let hash = hash(key);
+            let found = self.index.candidates(hash).map(Found::of).find(|&found| match found {
+                Found::Cell(cell) => self.key(self.cell(cell)) == key,
+                Found::Logged(position) => log.get(position).0 == key,
+            });
+            let cell = self.make_cell(found, hash, key);
+            self.fill(cell, row);
+        }
+        self.log = log;
+    }
+
+    /// The writes to some tables, of which a key's last counts.
+    pub fn changes(
+        &self,
+        is_wanted: impl Fn(TableId) -> bool + Copy,
+    ) -> impl Iterator<Item = Row<'_>> + Clone {
+        let cells = self.writes_in_cells().filter(move |(key, _)| is_wanted(table_of(key)));
+        self.log.iter(is_wanted).chain(cells)
+    }
+
+    fn writes_in_cells(&self) -> impl Iterator<Item = Row<'_>> + Clone {
         let is_left_out =
             |cell: &Cell| planted!("checkpoints-leave-out-deletes") && cell.state != State::Present;
-        let written =
-            self.cells.iter().flatten().filter(move |cell| cell.written && !is_left_out(cell));
-        self.log.iter().chain(written.map(|cell| (self.key(cell), self.row(cell))))
+        let cells = self.cells.iter().flatten();
+        cells.filter(move |cell| cell.written && !is_left_out(cell)).map(|cell| self.write_in(cell))
+    }
+
+    /// It gets no more writes.
+    pub fn seal(&mut self) {
+        self.log.seal();
+    }
+
+    /// A sealed generation's writes, by table. Those in cells are copied.
+    pub fn saved(&self) -> Vec<TableChanges> {
+        let mut tables = self.log.tables();
+        let mut blocks = vec![Vec::new(); tables.len()];
+        let end_block = |table: &mut TableChanges, block: Vec<u8>| match self.has_spilled() {
+            _ if block.is_empty() => {}
+            true => table.blocks.push(self.overflow.spill.keep(block)),
+            false => table.blocks.push(block.into()),
+        };
+        for (key, row) in self.writes_in_cells() {
+            let number = usize::from(table_of(key).0);
+            let (table, block) = (&mut tables[number], &mut blocks[number]);
+            if block.len() + row_bytes(key, row) > LARGEST_BLOCK_BYTES {
+                end_block(table, std::mem::replace(block, Vec::with_capacity(LARGEST_BLOCK_BYTES)));
+            }
+            put_row(block, key, row);
+            table.writes += 1;
+        }
+        tables.iter_mut().zip(blocks).for_each(|(table, block)| end_block(table, block));
+        self.keys.check();
+        self.rows.check();
+        tables.retain(|table| table.writes > 0 || table.write_sum != 0);
+        tables
     }
 
     #[inline]
     fn put(&mut self, cell: CellId, row: Option<&[u8]>, written: bool) {
-        let cell =
-            &mut self.cells[cell as usize / CELLS_PER_BLOCK][cell as usize % CELLS_PER_BLOCK];
+        let log_bytes = self.log_memory_bytes();
+        let cell = cell_mut(&mut self.cells, cell);
         cell.written = written;
         let Some(row) = row else {
             cell.state = State::Absent;
@@ -253,7 +439,8 @@ impl Generation {
         } else {
             // With some slack, a row that keeps growing leaves little garbage behind.
             let room_bytes = row.len() + row.len() / 8 + 2;
-            cell.row = self.rows.push(row, room_bytes);
+            let arena_bytes = (self.overflow.after_bytes / 4 * 3).saturating_sub(log_bytes);
+            cell.row = self.rows.push(row, room_bytes, arena_bytes);
             cell.room_bytes = room_bytes as u32;
         }
     }
@@ -269,76 +456,21 @@ impl Generation {
     }
 
     #[inline]
-    fn row(&self, cell: &Cell) -> Option<&[u8]> {
+    fn row(&self, cell: &Cell) -> Option<Option<&[u8]>> {
         match cell.state {
-            State::Present => Some(self.rows.get(cell.row, cell.row_bytes as usize)),
-            State::Absent => None,
-            State::Unfilled | State::InStore => panic!("a row was used before it was fetched"),
+            State::Present => Some(Some(self.rows.get(cell.row, cell.row_bytes as usize))),
+            State::Absent => Some(None),
+            State::Unfilled | State::SentFor => None,
         }
-    }
-}
-
-/// Bytes in blocks that never move.
-#[derive(Default)]
-struct Arena {
-    /// One that is spilled is empty here, and is never written again.
-    blocks: Vec<Vec<u8>>,
-    spilled: BTreeMap<u32, Spillable>,
-    bytes: usize,
-    overflow: Overflow,
-}
-
-/// What a generation does with its blocks once it is large.
-#[derive(Clone, Default)]
-pub(super) struct Overflow {
-    pub after_bytes: u64,
-    pub spill: Spill,
-}
-
-#[derive(Clone, Copy)]
-struct ArenaAddress {
-    block: u32,
-    offset: u32,
-}
-
-impl Arena {
-    #[inline]
-    fn push(&mut self, bytes: &[u8], room_bytes: usize) -> ArenaAddress {
-        if self.blocks.last().is_none_or(|block| block.capacity() - block.len() < room_bytes) {
-            self.add_block(room_bytes);
-        }
-        let last = self.blocks.len() - 1;
-        let block = &mut self.blocks[last];
-        let offset = block.len();
-        block.extend_from_slice(bytes);
-        block.resize(offset + room_bytes, 0);
-        self.bytes += room_bytes;
-        ArenaAddress { block: last as u32, offset: offset as u32 }
-    }
-
-    #[cold]
-    fn add_block(&mut self, least_bytes: usize) {
-        if self.bytes as u64 > self.overflow.after_bytes
-            && let Some(full) = self.blocks.last_mut()
-        {
-            let spilled = self.overflow.spill.keep(std::mem::take(full));
-            self.spilled.insert(self.blocks.len() as u32 - 1, spilled);
-        }
-        let block_bytes = self.bytes.clamp(FIRST_BLOCK_BYTES, LARGEST_BLOCK_BYTES);
-        self.blocks.push(Vec::with_capacity(block_bytes.max(least_bytes)));
     }
 
     #[inline]
-    fn get(&self, place: ArenaAddress, length: usize) -> &[u8] {
-        let range = place.offset as usize..place.offset as usize + length;
-        let in_memory = self.blocks[place.block as usize].get(range.clone());
-        in_memory.unwrap_or_else(|| self.spilled[&place.block].part(range))
+    fn write_in(&self, cell: &Cell) -> Row<'_> {
+        (self.key(cell), self.row(cell).expect("a written cell is filled"))
     }
+}
 
-    /// `None` if its block is spilled.
-    #[inline]
-    fn get_mut(&mut self, place: ArenaAddress, length: usize) -> Option<&mut [u8]> {
-        let start = place.offset as usize;
-        self.blocks[place.block as usize].get_mut(start..start + length)
-    }
+#[inline]
+fn cell_mut(cells: &mut [Vec<Cell>], cell: CellId) -> &mut Cell {
+    &mut cells[cell as usize / CELLS_PER_BLOCK][cell as usize % CELLS_PER_BLOCK]
 }

@@ -1,16 +1,18 @@
-//! Finds a generation's cells by their keys' hashes.
+//! Finds a generation's rows by their keys' hashes.
 //!
 //! It is far larger than the CPU's caches, so a lookup is mostly a wait for memory. Unlike a stock
 //! hash table it can be asked to load a place without searching it, and many such loads overlap.
 
-/// A row's place in a generation. Cells are numbered in the order in which they were added.
-pub(crate) type CellId = u32;
+use super::prefetch::prefetch;
+
+/// Says where a row is in its generation. It never has all bits set.
+pub(super) type RowId = u32;
 
 /// It is split so that no one step of its growth is a noticeable pause.
 const SECTIONS: usize = 64;
 const LEAST_PLACES: usize = 8;
 
-pub(crate) struct Index {
+pub(super) struct Index {
     sections: Vec<Section>,
 }
 
@@ -24,69 +26,81 @@ struct Section {
 #[derive(Clone, Copy)]
 struct Entry {
     hash: u32,
-    cell: CellId,
+    row: RowId,
 }
 
-const VACANT: Entry = Entry { hash: 0, cell: CellId::MAX };
+const VACANT: Entry = Entry { hash: 0, row: RowId::MAX };
 
 /// The next generation's index. Clearing so much memory at once would hold up an epoch.
 #[derive(Default)]
-pub(crate) struct NextIndex {
+pub(super) struct NextIndex {
     sections: Vec<Section>,
 }
 
 impl NextIndex {
-    /// Makes one more section, if any is missing, for an index of about so many cells.
-    pub fn prepare(&mut self, cells: usize) {
+    /// Makes one more section, if any is missing, for an index of about so many rows.
+    pub fn prepare(&mut self, rows: usize) {
         if self.sections.len() < SECTIONS {
             // Sections that fill up evenly must not all grow at the same moment.
             let least_places = LEAST_PLACES + LEAST_PLACES * self.sections.len() / SECTIONS;
-            self.sections.push(Section::with_places(least_places.max(2 * cells / SECTIONS)));
+            self.sections.push(Section::with_places(least_places.max(2 * rows / SECTIONS)));
         }
     }
 
     /// Makes whatever is still missing, and begins anew.
-    pub fn take(&mut self, cells: usize) -> Index {
-        (self.sections.len()..SECTIONS).for_each(|_| self.prepare(cells));
+    pub fn take(&mut self, rows: usize) -> Index {
+        (self.sections.len()..SECTIONS).for_each(|_| self.prepare(rows));
         Index { sections: std::mem::take(&mut self.sections) }
     }
 }
 
 impl Index {
-    /// Loads the place where a search for this hash starts, and returns something from it.
+    /// Begins to load the places where a search for this hash starts.
     #[inline]
-    pub fn touch(&self, hash: u64) -> u32 {
+    pub fn prefetch(&self, hash: u64) {
         let section = &self.sections[section_of(hash)];
-        section.places[section.start(hash as u32)].cell
+        let start = section.start(hash as u32);
+        prefetch(&section.places, start);
+        prefetch(&section.places, start + 2);
     }
 
-    /// The cells whose keys may have this hash. Nearly always there is one at most.
+    /// Makes the entry of a row name another.
+    pub fn replace(&mut self, hash: u64, old: RowId, new: RowId) {
+        let section = &mut self.sections[section_of(hash)];
+        let mut place = section.start(hash as u32);
+        while section.places[place].row != old {
+            place = section.after(place);
+        }
+        section.places[place].row = new;
+    }
+
+    /// The rows whose keys may have this hash. Nearly always there is one at most.
     #[inline]
-    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = CellId> {
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = RowId> {
         let (section, hash) = (&self.sections[section_of(hash)], hash as u32);
         let mut place = section.start(hash);
         std::iter::from_fn(move || {
             loop {
                 let entry = section.places[place];
-                if entry.cell == VACANT.cell {
+                if entry.row == VACANT.row {
                     return None;
                 }
                 place = section.after(place);
                 if entry.hash == hash {
-                    return Some(entry.cell);
+                    return Some(entry.row);
                 }
             }
         })
     }
 
     #[inline]
-    pub fn insert(&mut self, hash: u64, cell: CellId) {
-        assert_ne!(cell, VACANT.cell);
+    pub fn insert(&mut self, hash: u64, row: RowId) {
+        assert_ne!(row, VACANT.row);
         let section = &mut self.sections[section_of(hash)];
         if 3 * (section.used + 1) > 2 * section.places.len() {
             section.grow();
         }
-        section.insert(Entry { hash: hash as u32, cell });
+        section.insert(Entry { hash: hash as u32, row });
     }
 }
 
@@ -114,7 +128,7 @@ impl Section {
     #[inline]
     fn insert(&mut self, entry: Entry) {
         let mut place = self.start(entry.hash);
-        while self.places[place].cell != VACANT.cell {
+        while self.places[place].row != VACANT.row {
             place = self.after(place);
         }
         self.places[place] = entry;
@@ -124,7 +138,7 @@ impl Section {
     #[cold]
     fn grow(&mut self) {
         let old = std::mem::replace(self, Section::with_places(2 * self.places.len()));
-        let entries = old.places.into_iter().filter(|entry| entry.cell != VACANT.cell);
+        let entries = old.places.into_iter().filter(|entry| entry.row != VACANT.row);
         entries.for_each(|entry| self.insert(entry));
     }
 }

@@ -1,39 +1,55 @@
 //! Moving tables between the state store and the replica, under load.
 //!
-//! A table *arrives* while no epoch has reserved rows, so the owner lets those in flight finish
-//! first. That costs it one round of prefetching. It takes over the generations' writes.
+//! A table *arrives* while no fetch is under way, and takes over the generations' writes.
 //!
-//! A table *leaves* at once, with all its rows, so the state store never misses a write. The
-//! generations take over its logged writes, and the epochs in flight fetch other rows as they lend
-//! them. No later epoch reserves before those are over.
+//! A table *leaves* with all its rows, so the state store never misses a write. The generations take
+//! over its logged writes, and the epochs in flight fetch other rows as they read them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::PoisonError;
 
 use ledgerline_api::erased::{SLOTS, TableId, slot_of};
 use ledgerline_protocol::{Epoch, RangeId};
 
-use super::packed::PackedRows;
-use super::range::SlotRange;
 use super::resident::Resident;
-use super::{EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, Rows};
+use super::{
+    EvictedTable, Home, MOST_RESIDENT_SLOT_BYTES, RangeRows, ResidentTable, Rows, SlotRows,
+};
 use crate::Output;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Moves {
     /// What each resident table may take.
-    most_bytes: BTreeMap<u8, usize>,
-    is_offered: bool,
-    has_any_left: bool,
+    most_bytes: BTreeMap<TableId, usize>,
+    /// Those that leave once all ranges are at home.
+    leaving: BTreeSet<TableId>,
+    pub is_offered: bool,
+}
+
+/// Copies of some slots of a resident table.
+#[derive(Default)]
+pub struct SlotCopies {
+    /// There are none while a job works on the first.
+    pub slots: Vec<SlotRows>,
+    /// The last epoch whose writes they may hold.
+    pub written: Epoch,
 }
 
 impl Moves {
-    pub fn are_due(&self) -> bool {
-        self.is_offered || self.has_any_left
+    pub fn is_any_leaving(&self) -> bool {
+        !self.leaving.is_empty()
     }
 
-    fn resident_tables(&self) -> Vec<TableId> {
-        self.most_bytes.keys().copied().map(TableId).collect()
+    /// Notes what each resident table takes in a range, and which are unfit.
+    pub fn review(&mut self, rows: &mut RangeRows, resident_bytes: &mut Vec<usize>) {
+        resident_bytes.clear();
+        for &table in self.most_bytes.keys() {
+            let resident = rows.residents[usize::from(table.0)].as_mut().expect("it is resident");
+            resident_bytes.push(resident.bytes);
+            self.leaving.extend(resident.is_unfit().then_some(table));
+        }
     }
 }
 
@@ -42,96 +58,125 @@ impl Rows {
         self.moves.is_offered = true;
     }
 
-    /// No epoch has reserved rows.
-    pub(super) fn handle_idle(&mut self, context: &mut Context) {
-        self.ranges.iter_mut().for_each(SlotRange::handle_idle);
-        self.moves.has_any_left = false;
-        if std::mem::take(&mut self.moves.is_offered) {
-            context.output(Output::ReadyForTables);
-        }
-    }
-
-    /// Makes a table resident, unless it is ordered, or has no room for what the generations have written.
+    /// Makes a table resident, unless it is ordered, has no room for what the generations have written,
+    /// or the moment for that has passed.
     pub fn adopt(&mut self, resident: ResidentTable) -> Result<(), ResidentTable> {
-        let slots: usize = self.ranges.iter().map(|range| range.slots.len()).sum();
+        let table = resident.table;
+        let slots: usize = self.homes.iter().map(|home| home.slots.len()).sum();
         assert_eq!(resident.slots.len(), slots, "a table comes with all its slots");
+        if !self.are_all_home() || self.is_flushing || self.fetching.len() + self.scanning > 0 {
+            self.moves.is_offered = true;
+            return Err(resident);
+        }
         let mut growth = vec![0; SLOTS.into()];
-        for (key, row) in self.generations().flat_map(|it| it.writes_to(resident.table)) {
-            growth[usize::from(slot_of(key))] += key.len() + row.map_or(0, <[u8]>::len);
+        for rows in self.homes.iter_mut().map(Home::rows) {
+            for (key, row) in rows.generations.writes_to(|it| it == table) {
+                growth[usize::from(slot_of(key))] += key.len() + row.map_or(0, <[u8]>::len);
+            }
         }
         if growth.iter().sum::<usize>() > resident.spare_bytes
-            || self.ranges[0].generations.is_ordered(resident.table)
+            || self.homes[0].rows().generations.is_ordered(table)
             || growth.iter().any(|&bytes| bytes > MOST_RESIDENT_SLOT_BYTES)
         {
             return Err(resident);
         }
-        let ResidentTable { table, slots, spare_bytes, is_settled } = resident;
+        let ResidentTable { slots, spare_bytes, is_settled, .. } = resident;
         let mut slots = slots.into_iter();
-        let piece = |range: &SlotRange| {
-            let slots = slots.by_ref().take(range.slots.len()).collect();
-            Resident::new(range.slots.start, slots, is_settled)
+        let piece = |home: &Home| {
+            let slots = slots.by_ref().take(home.slots.len()).collect();
+            Resident::new(home.slots.start, slots, is_settled)
         };
-        let pieces: Vec<_> = self.ranges.iter().map(piece).collect();
+        let pieces: Vec<_> = self.homes.iter().map(piece).collect();
         let pieces = (self.first_range.0..).map(RangeId).zip(pieces);
         self.in_each_range(pieces, usize::MAX, |_, range, piece| {
             piece.into_iter().for_each(|piece| range.adopt(table, piece));
         });
-        self.moves.most_bytes.insert(table.0, self.resident_bytes(table) + spare_bytes);
+        self.moves.most_bytes.insert(table, 0);
+        (0..self.homes.len()).for_each(|index| self.measure(index));
+        self.moves.most_bytes.insert(table, self.resident_bytes(table) + spare_bytes);
         Ok(())
     }
 
     /// What a table takes, if it is resident, and otherwise nothing.
     pub fn resident_bytes(&self, table: TableId) -> usize {
-        self.ranges.iter().filter_map(|range| Some(range.resident(table)?.bytes)).sum()
+        let place = self.moves.most_bytes.keys().position(|&it| it == table);
+        place.map_or(0, |place| self.homes.iter().map(|home| home.resident_bytes[place]).sum())
     }
 
-    /// One slot of a resident table, and the last epoch whose writes it may hold.
-    pub fn resident_slot(&self, table: TableId, slot: u16) -> Option<(&PackedRows, Epoch)> {
-        let range = self.ranges.iter().find(|range| range.slots.contains(&slot))?;
-        Some((range.resident(table)?.slot(slot), self.written))
+    /// Copies the first few of these slots, until they take `enough_bytes`. `None` unless the table is
+    /// resident.
+    pub fn copy_slots(
+        &self,
+        table: TableId,
+        slots: Range<u16>,
+        enough_bytes: usize,
+    ) -> Option<SlotCopies> {
+        let home = self.homes.iter().find(|home| home.slots.contains(&slots.start))?;
+        let Ok(rows) = home.rows.try_lock() else { return Some(SlotCopies::default()) };
+        let (resident, mut bytes) = (rows.resident(table)?, 0);
+        let slots = (slots.start..slots.end.min(home.slots.end)).map(|slot| resident.slot(slot));
+        let has_room = |slot: &&SlotRows| {
+            bytes += slot.memory_bytes();
+            bytes - slot.memory_bytes() < enough_bytes
+        };
+        Some(SlotCopies {
+            slots: slots.take_while(has_room).cloned().collect(),
+            written: rows.written,
+        })
     }
 
     /// Says by how much a table may grow. With `None` it must leave.
     pub fn handle_room(&mut self, table: TableId, spare: Option<usize>, context: &mut Context) {
         let bytes = self.resident_bytes(table);
-        match (self.moves.most_bytes.get_mut(&table.0), spare) {
+        match (self.moves.most_bytes.get_mut(&table), spare) {
             (Some(most_bytes), Some(spare_bytes)) => *most_bytes = bytes + spare_bytes,
-            (Some(_), None) => self.evict(table, context),
+            (Some(_), None) => _ = self.moves.leaving.insert(table),
             (None, _) => {}
         }
+        self.evict_unfit(&[], context);
     }
 
-    /// Evicts the tables that are unfit, or may have no room for so many more bytes.
-    pub(super) fn evict_unfit(&mut self, more_bytes: &[usize; 256], context: &mut Context) {
-        for table in self.moves.resident_tables() {
-            let bytes = self.resident_bytes(table) + more_bytes[usize::from(table.0)];
-            let mut pieces = self.ranges.iter_mut().filter_map(|range| range.resident_mut(table));
-            if bytes > self.moves.most_bytes[&table.0] || pieces.any(Resident::is_unfit) {
-                self.evict(table, context);
+    /// Has the tables leave that are unfit, or may have no room for so many more bytes, which are given
+    /// by table. Large rows could take a table far past its room at once, so it should leave before
+    /// they come. It does at once if all ranges are at home.
+    pub fn evict_unfit(&mut self, more_bytes: &[usize], context: &mut Context) {
+        for (&table, &most_bytes) in &self.moves.most_bytes {
+            let more_bytes = more_bytes.get(usize::from(table.0)).unwrap_or(&0);
+            if self.resident_bytes(table) + more_bytes > most_bytes {
+                self.moves.leaving.insert(table);
             }
+        }
+        while self.moves.is_any_leaving() && self.are_all_home() {
+            let table = self.moves.leaving.pop_first().expect("one is leaving");
+            self.evict(table, context);
         }
     }
 
     fn evict(&mut self, table: TableId, context: &mut Context) {
-        let index = |range: &mut SlotRange| range.generations.index_logged_writes(table);
+        let mut ranges = Vec::from_iter(self.homes.iter_mut().map(Home::rows));
         let first = usize::from(planted!("a-row-is-lost-in-a-move"));
-        self.threads.for_each(self.ranges.len(), &mut self.ranges[first..], index);
-        self.moves.has_any_left = true;
-        if planted!("an-epoch-reserves-beside-a-table-that-left") {
-            self.moves.has_any_left = false;
-            self.ranges.iter_mut().for_each(SlotRange::handle_idle);
+        self.threads.for_each(ranges.len(), &mut ranges[first..], |range| {
+            range.generations.index_logged_writes(table);
+        });
+        context.output(Output::Evicted(self.take_table(table)));
+        (0..self.homes.len()).for_each(|index| self.measure(index));
+    }
+
+    /// This waits for any job that is working on a range.
+    fn take_table(&mut self, table: TableId) -> EvictedTable {
+        self.moves.most_bytes.remove(&table);
+        let mut evicted = EvictedTable { table, slots: Vec::new(), epoch: Epoch(0) };
+        for home in &self.homes {
+            let mut rows = home.rows.lock().unwrap_or_else(PoisonError::into_inner);
+            evicted.slots.extend(rows.take(table).expect("it is resident").slots);
+            evicted.epoch = evicted.epoch.max(rows.written);
         }
-        context.output(Output::Evicted(self.take(table)));
+        evicted
     }
 
-    fn take(&mut self, table: TableId) -> EvictedTable {
-        self.moves.most_bytes.remove(&table.0);
-        let slots = self.ranges.iter_mut().flat_map(|range| range.take(table).slots).collect();
-        EvictedTable { table, slots, epoch: self.written }
-    }
-
-    /// The resident tables of a replica that has ended.
+    /// The resident tables of a replica that has ended. What its jobs do afterwards is of no account.
     pub fn into_tables(mut self) -> Vec<EvictedTable> {
-        self.moves.resident_tables().into_iter().map(|table| self.take(table)).collect()
+        let tables = Vec::from_iter(self.moves.most_bytes.keys().copied());
+        tables.into_iter().map(|table| self.take_table(table)).collect()
     }
 }

@@ -1,271 +1,319 @@
-//! The rows of one range of a shard's slots. One thread at a time changes them.
+//! The rows of one range of a shard's slots. One job at a time has them, and they do no I/O.
 //!
-//! This is where a row is looked for in its table's [`Home`].
+//! This is where a row is looked for in its table's home. Keys are whole stored keys of this range, of
+//! any tables, and may repeat. Rows are in their stored form, which ends in any deadline.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, TableSchema, table_of};
-use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, table_of};
+use ledgerline_protocol::saved::{put_row, write_hash};
+use ledgerline_protocol::{Epoch, RangeId};
 
-use super::address::{Address, Addresses};
+use super::cold::ColdRows;
+use super::generation::Generation;
 use super::generations::Generations;
-use super::packed::{Aim, PackedRows, WARMED_TOGETHER, key_hash};
+use super::handle::{RowHandle, Seen};
+use super::prefetch::BURST_KEYS;
 use super::resident::Resident;
+use super::slot_rows::{Probe, hash_seed};
 use crate::Setup;
 
-const MOST_KEPT_ROW_BYTES: usize = 128;
+/// How far a read looks ahead for further cold rows, once it has met one.
+const KEYS_PER_DEMAND: usize = 1024;
 
-/// Where a table's rows are. Every range of a replica agrees on it.
-enum Home {
-    /// In the state store, under the generations.
-    Stored,
-    /// All here. The generations have only a log of its writes.
-    Resident(Resident),
-    /// In the state store, but the epochs in flight have reserved no cells for it.
-    JustStored,
-}
-
-/// Rows that have come back, each with its place among its loan's addresses.
-pub(super) type Returned<'a> = Vec<(usize, Option<&'a [u8]>)>;
-
-/// Threads change neighbouring ranges at once, so no two may share a cache line.
+/// The rows of some slots.
+// Threads change neighbouring ranges at once, so no two may share a cache line.
 #[repr(align(128))]
-pub(crate) struct SlotRange {
+pub struct RangeRows {
+    pub(super) id: RangeId,
     pub(super) slots: Range<u16>,
-    /// For every possible table.
-    homes: Box<[Home; 256]>,
+    /// For every possible table. Every range of a replica has the same tables resident.
+    pub(super) residents: Box<[Option<Box<Resident>>; 256]>,
     pub(super) generations: Generations,
-    application: Arc<Application>,
-    /// The same, if any of its tables expires.
-    expiring: Option<Arc<Application>>,
+    pub(super) cold: ColdRows,
+    pub(super) application: Arc<Application>,
+    /// For every possible table.
+    expires: [bool; 256],
+    has_timers: [bool; 256],
+    seed: u64,
+    /// The last epoch that has written any row.
+    pub(super) written: Epoch,
+    /// Writes to tables of timers that the replica has yet to hear of, as saved rows.
+    pub(super) timer_writes: Vec<(Epoch, Vec<u8>)>,
 }
 
-impl SlotRange {
+/// A [read](RangeRows::read) has met a row that only the state store knows.
+#[derive(Clone, Copy, Debug)]
+pub struct Cold {
+    /// How many rows came before it.
+    pub read: usize,
+}
+
+impl RangeRows {
     /// One of so many ranges, which share the memory.
-    pub fn new(
-        setup @ Setup { application, .. }: &Setup,
-        slots: Range<u16>,
-        ranges: usize,
-    ) -> SlotRange {
-        SlotRange {
+    pub fn new(setup: &Setup, id: RangeId, slots: Range<u16>, ranges: usize) -> RangeRows {
+        let application = setup.application.clone();
+        let (mut expires, mut has_timers) = ([false; 256], [false; 256]);
+        for (expires, table) in expires.iter_mut().zip(application.tables()) {
+            *expires = table.lifetime().is_some();
+        }
+        application.timer_tables().for_each(|table| has_timers[usize::from(table.0)] = true);
+        RangeRows {
+            id,
             slots,
-            homes: Box::new(std::array::from_fn(|_| Home::Stored)),
+            residents: Box::new(std::array::from_fn(|_| None)),
             generations: Generations::new(setup, ranges),
-            application: application.clone(),
-            expiring: application.expiring_tables().next().map(|_| application.clone()),
+            cold: ColdRows::new(id, setup),
+            application,
+            expires,
+            has_timers,
+            seed: hash_seed(),
+            written: Epoch(0),
+            timer_writes: Vec::new(),
         }
     }
 
-    /// Reads keys, which must be this range's. Their cells are looked up whenever they are used.
-    pub fn addresses(&self, keys: Bytes) -> Result<Addresses, Malformed> {
-        Addresses::read(keys, &self.slots)
+    /// Its slots.
+    pub fn slots(&self) -> &Range<u16> {
+        &self.slots
     }
 
-    /// The same for rows that come back without having been lent.
-    pub fn unlent(&self, keys: Bytes) -> Result<Addresses, Malformed> {
-        let mut addresses = self.addresses(keys)?;
-        addresses.are_unlent = true;
-        Ok(addresses)
-    }
-
-    /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
-    /// A scope gets none, and is lent as an absent row.
-    /// Also returns the places of the rows that must be [fetched](super::Rows::prefetch).
-    pub fn reserve(
-        &mut self,
-        keys: Bytes,
-        is_late: bool,
-    ) -> Result<(Addresses, Vec<usize>), Malformed> {
-        let mut addresses = self.addresses(keys)?;
-        let has_cell = |key| {
-            matches!(self.homes[usize::from(table_of(key).0)], Home::Stored)
-                && !self.application.is_scope(key)
-        };
-        let stored = addresses.iter().map(|address| address.key).enumerate();
-        let (places, keys): (Vec<_>, Vec<_>) = stored.filter(|&(_, key)| has_cell(key)).unzip();
-        let mut unfilled = Vec::new();
-        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys, is_late)) {
-            addresses.set_cell(place, reserved.cell);
-            unfilled.extend(reserved.is_unfilled.then_some(place));
-        }
-        Ok((addresses, unfilled))
-    }
-
-    #[inline]
+    #[inline(always)]
     pub(super) fn resident(&self, table: TableId) -> Option<&Resident> {
-        match &self.homes[usize::from(table.0)] {
-            Home::Resident(resident) => Some(resident),
-            _ => None,
-        }
+        self.residents[usize::from(table.0)].as_deref()
     }
 
-    pub(super) fn resident_mut(&mut self, table: TableId) -> Option<&mut Resident> {
-        match &mut self.homes[usize::from(table.0)] {
-            Home::Resident(resident) => Some(resident),
-            _ => None,
-        }
-    }
-
-    /// Replaces `lookups` with those of the resident rows at some places, which begin to be loaded.
-    #[inline(always)]
-    fn aim<'a>(
-        &'a self,
-        addresses: &Addresses,
-        places: impl Iterator<Item = usize>,
-        lookups: &mut Vec<(&'a PackedRows, Aim)>,
+    /// Sends for the rows that only the state store knows, up to `row_bytes` a row on average. An
+    /// epoch may do this at any time before it reads, and need not at all.
+    pub fn find<'k>(
+        &mut self,
+        epoch: Epoch,
+        keys: impl Iterator<Item = (&'k [u8], &'k mut RowHandle)>,
+        row_bytes: usize,
     ) {
-        lookups.clear();
-        for place in places {
-            if let Some(lookup) = self.locate(addresses.get(place)) {
-                lookup.0.prefetch_head();
-                lookups.push(lookup);
+        self.cold.take_answers(&mut self.generations);
+        let mut stored = Vec::from_iter(keys.filter(|(key, _)| self.is_stored_row(key)));
+        self.generations.resolve(&mut stored);
+        let mut unfilled = Vec::new();
+        for (key, handle) in stored {
+            if let Some((Seen::InCell(cell), _)) = self.generations.seen(*handle)
+                && self.generations.open.send_for(cell, epoch)
+            {
+                unfilled.push(key);
             }
         }
-        PackedRows::aim(lookups);
+        self.cold.prefetch(unfilled, (epoch, self.generations.era()), row_bytes);
     }
 
-    /// Where a row is, if it is read and written in place.
+    /// Whether the key is neither in a resident table nor a scope.
     #[inline(always)]
-    fn locate(&self, Address { key, hash, .. }: Address) -> Option<(&PackedRows, Aim)> {
-        Some((self.resident(table_of(key))?.slot_of(key), Aim::at(hash)))
+    fn is_stored_row(&self, key: &[u8]) -> bool {
+        let table = table_of(key);
+        let may_be_scope = key.len() == KEY_PREFIX_BYTES || self.generations.is_ordered(table);
+        self.resident(table).is_none() && !(may_be_scope && self.application.is_scope(key))
     }
 
-    /// Whether only the state store knows a row.
-    pub fn is_cold(&self, address: Address) -> bool {
-        self.locate(address).is_none() && self.get_unless_resident(address).is_none()
-    }
-
+    /// Gives `each` the keys' indexes and their rows as they are now, until it returns false. A row
+    /// that has expired by `now` is absent, and so is a scope's.
+    ///
+    /// At a cold row it stops, and sends for that and some later ones, up to about `most_bytes`. With
+    /// no bytes it sends for none.
     #[inline]
-    fn get_unless_resident(&self, address: Address) -> Option<Option<&[u8]>> {
-        let is_scope = address.cell.is_none() && self.application.is_scope(address.key);
-        if is_scope { Some(None) } else { self.generations.get(address) }
-    }
-
-    /// Gives `each` the rows from a place on, as they are stored, until it returns false. Returns the
-    /// place where it did, if any. A row that is [cold](SlotRange::is_cold) comes as `None`.
-    #[inline]
-    pub fn get_each<'a>(
-        &'a self,
-        addresses: &Addresses,
-        from: usize,
-        mut each: impl FnMut(usize, Option<Option<&'a [u8]>>) -> bool,
-    ) -> Option<usize> {
-        let mut lookups = Vec::with_capacity(WARMED_TOGETHER);
-        for first in (from..addresses.len()).step_by(WARMED_TOGETHER) {
-            let places = first..addresses.len().min(first + WARMED_TOGETHER);
-            self.aim(addresses, places.clone(), &mut lookups);
-            let mut lookups = lookups.iter().copied();
-            for place in places {
-                let address @ Address { key, .. } = addresses.get(place);
-                let row = match self.resident(table_of(key)).and_then(|_| lookups.next()) {
-                    Some((slot, aim)) => Some(slot.get_aimed(aim, &key[KEY_PREFIX_BYTES..])),
-                    None => self.get_unless_resident(address),
+    pub fn read<'k>(
+        &mut self,
+        (epoch, now): (Epoch, LedgerTime),
+        mut keys: impl Iterator<Item = (&'k [u8], &'k mut RowHandle)>,
+        most_bytes: usize,
+        mut each: impl FnMut(usize, Option<&[u8]>) -> bool,
+    ) -> Result<(), Cold> {
+        self.cold.take_answers(&mut self.generations);
+        let (mut burst, mut index) = (Vec::with_capacity(BURST_KEYS), 0);
+        let cold = 'bursts: loop {
+            burst.clear();
+            let mut has_unresolved = false;
+            for (key, handle) in keys.by_ref().take(BURST_KEYS) {
+                let probe = self.prefetch(key, *handle, false);
+                has_unresolved |= probe.is_none() && self.generations.seen(*handle).is_none();
+                burst.push((key, handle, probe));
+            }
+            if has_unresolved {
+                self.resolve(burst.iter_mut().map(|(key, handle, _)| (*key, &mut **handle)));
+            }
+            for (place, (key, handle, probe)) in burst.iter_mut().enumerate() {
+                let table = table_of(key);
+                let row = match self.resident(table).zip(probe.as_ref()) {
+                    Some((resident, probe)) => resident.get(key, probe, handle),
+                    None => match self.generations.get(key, **handle) {
+                        Ok(row) => row,
+                        Err(_) => match self.cold.take_passing(key) {
+                            Some(row) => Some(row),
+                            None => break 'bursts Some(place),
+                        },
+                    },
                 };
-                if !each(place, row) {
-                    return Some(place);
+                let expires = self.expires[usize::from(table.0)];
+                if !each(index, row.filter(|row| !(expires && now.has_expired(row)))) {
+                    break 'bursts None;
                 }
+                index += 1;
             }
+            if burst.len() < BURST_KEYS {
+                break None;
+            }
+        };
+        if let Some(place) = cold.filter(|_| most_bytes > 0) {
+            let ahead = burst.drain(place..).map(|(key, handle, _)| (key, handle)).chain(keys);
+            self.demand(epoch, ahead.take(KEYS_PER_DEMAND).collect(), most_bytes);
         }
-        None
+        self.cold.end_read();
+        cold.map_or(Ok(()), |_| Err(Cold { read: index }))
     }
 
-    /// A stored row without its deadline, unless that has passed.
+    /// Begins to load what a key will need. Returns its probe, if its table is resident.
+    #[inline(always)]
+    fn prefetch<'k>(
+        &self,
+        key: &'k [u8],
+        handle: RowHandle,
+        is_for_write: bool,
+    ) -> Option<Probe<'k>> {
+        let Some(resident) = self.resident(table_of(key)) else {
+            self.generations.prefetch(key, handle, is_for_write);
+            return None;
+        };
+        let probe = Probe::new(&key[KEY_PREFIX_BYTES..], self.seed);
+        resident.prefetch(key, &probe, handle);
+        Some(probe)
+    }
+
+    /// Makes the handles valid that are not of resident tables.
+    fn resolve<'k>(&mut self, keys: impl Iterator<Item = (&'k [u8], &'k mut RowHandle)>) {
+        let mut unresolved = Vec::new();
+        for (key, handle) in keys {
+            if self.resident(table_of(key)).is_some() || self.generations.seen(*handle).is_some() {
+                continue;
+            }
+            match self.is_stored_row(key) {
+                true => unresolved.push((key, handle)),
+                false => *handle = RowHandle::of_stored(Seen::Absent, self.generations.era()),
+            }
+        }
+        self.generations.resolve(&mut unresolved);
+    }
+
+    #[cold]
+    fn demand(&mut self, epoch: Epoch, mut keys: Vec<(&[u8], &mut RowHandle)>, most_bytes: usize) {
+        self.resolve(keys.iter_mut().map(|(key, handle)| (*key, &mut **handle)));
+        let stored =
+            keys.iter().filter(|(key, _)| self.residents[usize::from(table_of(key).0)].is_none());
+        let cold = stored.filter(|(key, handle)| self.generations.get(key, **handle).is_err());
+        self.cold.demand(cold.map(|(key, _)| *key), (epoch, self.generations.era()), most_bytes);
+    }
+
+    /// One row, or its absence. `None` if it is cold, and must be [read](RangeRows::read).
+    pub fn get(&self, key: &[u8], now: LedgerTime) -> Option<Option<&[u8]>> {
+        let row = match self.resident(table_of(key)) {
+            Some(resident) => {
+                let probe = Probe::new(&key[KEY_PREFIX_BYTES..], self.seed);
+                resident.get(key, &probe, &mut RowHandle::default())
+            }
+            None => self.generations.look_up(key)?,
+        };
+        let expires = self.expires[usize::from(table_of(key).0)];
+        Some(row.filter(|row| !(expires && now.has_expired(row))))
+    }
+
+    /// Stores rows, or deletes them. They need not have been found or read. Every replica must make
+    /// the same writes in an epoch, though it may order those to different keys as it likes.
     #[inline]
-    pub fn live<'a>(&self, key: &[u8], stored: &'a [u8], now: LedgerTime) -> Option<&'a [u8]> {
-        let Some(application) = &self.expiring else { return Some(stored) };
-        schema_of(application, key)?.live_row(stored, now)
+    pub fn write<'k>(
+        &mut self,
+        epoch: Epoch,
+        mut rows: impl Iterator<Item = (&'k [u8], RowHandle, Option<&'k [u8]>)>,
+    ) {
+        self.cold.take_answers(&mut self.generations);
+        self.cold.forget_passing(epoch);
+        let (mut burst, mut timer_writes) = (Vec::with_capacity(BURST_KEYS), Vec::new());
+        let mut has_begun = false;
+        loop {
+            for (key, handle, row) in rows.by_ref().take(BURST_KEYS) {
+                burst.push((key, handle, row, self.prefetch(key, handle, true)));
+            }
+            if burst.is_empty() {
+                break;
+            }
+            if !std::mem::replace(&mut has_begun, true) {
+                self.generations.begin_writes();
+                self.written = self.written.max(epoch);
+            }
+            // This needs nothing that is on its way from memory, so it comes first.
+            for &(key, _, row, probe) in &burst {
+                let open = &mut self.generations.open;
+                open.add_to_sum(table_of(key), write_hash(epoch, key, row));
+                if probe.is_some()
+                    && (row.is_some() || !planted!("a-delete-in-place-is-not-logged"))
+                {
+                    open.log_resident_write((key, row));
+                }
+            }
+            for (key, handle, row, probe) in &burst {
+                let table = usize::from(table_of(key).0);
+                match self.residents[table].as_deref_mut().zip(probe.as_ref()) {
+                    Some((resident, probe)) => resident.set((key, *row), probe, *handle),
+                    None => self.generations.set((key, *row), *handle),
+                }
+                if self.has_timers[table] {
+                    put_row(&mut timer_writes, key, *row);
+                }
+            }
+            burst.clear();
+        }
+        self.timer_writes.extend((!timer_writes.is_empty()).then_some((epoch, timer_writes)));
     }
 
-    /// Gives a cell the row that was demanded for it, if that takes little more than the cell does.
-    pub fn keep_if_small(&mut self, address: Address, row: Option<&[u8]>) {
-        if row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES) {
-            self.generations.keep(address, row);
+    /// A checkpoint's epoch has made its last write, and no later epoch has made any.
+    pub fn save(&mut self, checkpoint: Epoch) {
+        self.cold.take_answers(&mut self.generations);
+        self.generations.freeze(checkpoint);
+    }
+
+    /// Drops the generations that the state store has taken in.
+    pub(super) fn forget_stored(&mut self, stored: Epoch) {
+        if self.generations.forget_stored(stored) {
+            self.cold.forget_passing(Epoch(u64::MAX));
         }
     }
 
-    /// Writes rows that have come back.
-    pub(super) fn set_all(&mut self, addresses: &Addresses, rows: &Returned, now: LedgerTime) {
-        let (mut stamped, mut aims) = (Vec::new(), Vec::with_capacity(WARMED_TOGETHER));
-        for rows in rows.chunks(WARMED_TOGETHER) {
-            let mut lookups = Vec::with_capacity(rows.len());
-            self.aim(addresses, rows.iter().map(|&(place, _)| place), &mut lookups);
-            let all = rows.iter().map(|&(place, _)| addresses.get(place));
-            let is_new =
-                |it: &Address| it.cell.is_none() && self.resident(table_of(it.key)).is_none();
-            if addresses.are_unlent {
-                self.generations.warm(all.filter(is_new).map(|address| address.key));
-            }
-            aims.extend(lookups.into_iter().rev().map(|(_, aim)| aim));
-            for &(place, mut row) in rows {
-                let address @ Address { key, .. } = addresses.get(place);
-                let table = self.expiring.as_ref().and_then(|it| schema_of(it, key));
-                if let Some((table, live)) = table.zip(row) {
-                    live.clone_into(&mut stamped);
-                    table.add_deadline(&mut stamped, now);
-                    row = Some(&stamped);
-                }
-                match &mut self.homes[usize::from(table_of(key).0)] {
-                    Home::Stored | Home::JustStored => self.generations.set(address, row),
-                    Home::Resident(table) => {
-                        table.set(aims.pop().expect("each has been located"), key, row);
-                        if row.is_some() || !planted!("a-delete-in-place-is-not-logged") {
-                            self.generations.lending_mut().log.push(key, row);
-                        }
-                    }
-                }
-            }
-        }
+    /// Gives up the open generation, which must be the only one.
+    pub(super) fn flush(&mut self) -> Arc<Generation> {
+        self.cold.forget_passing(Epoch(u64::MAX));
+        self.generations.flush()
     }
 
     /// Makes a table resident. Its rows catch up with the generations first.
     pub(super) fn adopt(&mut self, table: TableId, mut resident: Resident) {
         assert!(self.resident(table).is_none(), "it was resident already");
-        for (key, row) in self.generations.writes_to(table) {
-            resident.set(Aim::at(key_hash(&key[KEY_PREFIX_BYTES..])), key, row);
+        self.cold.take_answers(&mut self.generations);
+        self.cold.forget_passing(Epoch(u64::MAX));
+        let missed = match planted!("a-resident-table-misses-the-generations") {
+            true => self.generations.frozen.len(),
+            false => 0,
+        };
+        let generations = self.generations.all().skip(missed);
+        for (key, row) in generations.flat_map(|rows| rows.changes(|it| it == table)) {
+            let probe = Probe::new(&key[KEY_PREFIX_BYTES..], self.seed);
+            resident.set((key, row), &probe, RowHandle::default());
         }
         if !planted!("an-earlier-write-outlasts-the-log") {
-            self.generations.lending_mut().log_writes(|key| table_of(key) == table);
+            self.generations.open.log_writes(table);
         }
-        self.homes[usize::from(table.0)] = Home::Resident(resident);
+        self.residents[usize::from(table.0)] = Some(resident.into());
     }
 
     /// Ends a table's residence.
-    pub(super) fn take(&mut self, table: TableId) -> Resident {
-        match std::mem::replace(&mut self.homes[usize::from(table.0)], Home::JustStored) {
-            Home::Resident(resident) => resident,
-            _ => panic!("the table is not resident"),
-        }
+    pub(super) fn take(&mut self, table: TableId) -> Option<Box<Resident>> {
+        self.residents[usize::from(table.0)].take()
     }
-
-    /// No epoch has reserved rows.
-    pub(super) fn handle_idle(&mut self) {
-        let just_stored = self.homes.iter_mut().filter(|home| matches!(home, Home::JustStored));
-        just_stored.for_each(|home| *home = Home::Stored);
-    }
-}
-
-/// Reads a return's rows: for each, how many of its loan's addresses to skip, and then the row.
-pub(super) fn read_returned<'a>(
-    addresses: &Addresses,
-    body: &'a [u8],
-) -> Result<Returned<'a>, Malformed> {
-    let (mut rows, mut reader, mut next) =
-        (Vec::with_capacity(addresses.len()), Reader(body), 0usize);
-    while !reader.is_empty() {
-        let place = next.saturating_add(reader.number()?);
-        if place >= addresses.len() {
-            return Err(Malformed("a row was returned that was not lent"));
-        }
-        rows.push((place, reader.optional()?));
-        next = place + 1;
-    }
-    Ok(rows)
-}
-
-#[inline]
-fn schema_of<'a>(application: &'a Application, key: &[u8]) -> Option<&'a TableSchema> {
-    application.tables().get(usize::from(table_of(key).0))
 }

@@ -3,10 +3,12 @@
 //! Its rows need no cell and no fetch. Each write is also appended to a log, which is the table's
 //! share of the next checkpoint.
 
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of};
+use ledgerline_api::erased::{TableId, slot_of};
 use ledgerline_protocol::Epoch;
+use ledgerline_protocol::saved::Row;
 
-use super::packed::{Aim, PackedRows};
+use super::handle::RowHandle;
+use super::slot_rows::{Probe, SlotRows};
 
 /// A slot is copied whole when it grows, and an epoch waits for that.
 pub const MOST_RESIDENT_SLOT_BYTES: usize = 8 << 20;
@@ -24,7 +26,7 @@ pub struct ResidentTable {
     pub table: TableId,
     /// All of its rows, for each of the shard's slots. A row may be as of any epoch from the last
     /// checkpoint that the replica knows to be stored, up to the last that it has written.
-    pub slots: Vec<PackedRows>,
+    pub slots: Vec<SlotRows>,
     /// By how much it may grow, until an [`Input::Room`](crate::Input::Room) says otherwise.
     pub spare_bytes: usize,
     /// Whether leaving would be expensive, so that a short burst of new rows is no reason to.
@@ -36,16 +38,16 @@ pub struct EvictedTable {
     /// Which one it is.
     pub table: TableId,
     /// All of its rows, for each of the shard's slots.
-    pub slots: Vec<PackedRows>,
-    /// The last epoch whose writes they may hold. They hold all writes of the epochs before it, and
-    /// of every checkpoint that the replica has handed over.
+    pub slots: Vec<SlotRows>,
+    /// The last epoch whose writes they may hold. They hold all writes of every checkpoint
+    /// that the replica has handed over.
     pub epoch: Epoch,
 }
 
 /// A resident table's rows in one range of slots.
 pub(super) struct Resident {
     first_slot: u16,
-    pub slots: Vec<PackedRows>,
+    pub slots: Vec<SlotRows>,
     /// What the slots take.
     pub bytes: usize,
     has_large_slot: bool,
@@ -57,11 +59,11 @@ pub(super) struct Resident {
 }
 
 impl Resident {
-    pub fn new(first_slot: u16, slots: Vec<PackedRows>, is_settled: bool) -> Resident {
-        let rows: usize = slots.iter().map(|slot| slot.live().rows).sum();
+    pub fn new(first_slot: u16, slots: Vec<SlotRows>, is_settled: bool) -> Resident {
+        let rows: usize = slots.iter().map(|slot| slot.len()).sum();
         Resident {
             first_slot,
-            bytes: slots.iter().map(PackedRows::memory_bytes).sum(),
+            bytes: slots.iter().map(SlotRows::memory_bytes).sum(),
             slots,
             has_large_slot: false,
             writes: if is_settled { rows / 32 } else { 0 },
@@ -72,31 +74,37 @@ impl Resident {
     }
 
     #[inline]
-    pub fn slot(&self, slot: u16) -> &PackedRows {
+    pub fn slot(&self, slot: u16) -> &SlotRows {
         &self.slots[usize::from(slot - self.first_slot)]
     }
 
-    #[inline]
-    pub fn slot_of(&self, key: &[u8]) -> &PackedRows {
-        self.slot(slot_of(key))
+    #[inline(always)]
+    pub fn prefetch(&self, key: &[u8], probe: &Probe, handle: RowHandle) {
+        self.slot(slot_of(key)).prefetch(probe, handle.place());
+    }
+
+    /// A key's row. Its handle learns where that is.
+    #[inline(always)]
+    pub fn get(&self, key: &[u8], probe: &Probe, handle: &mut RowHandle) -> Option<&[u8]> {
+        let slot = self.slot(slot_of(key));
+        let place = slot.find(probe, handle.place()).ok()?;
+        *handle = RowHandle::of_resident(place);
+        Some(slot.row_at(place))
     }
 
     /// Changes a row in place.
-    #[inline]
-    pub fn set(&mut self, aim: Aim, key: &[u8], row: Option<&[u8]>) {
+    #[inline(always)]
+    pub fn set(&mut self, (key, row): Row, probe: &Probe, handle: RowHandle) {
         let number = usize::from(slot_of(key) - self.first_slot);
-        let (slot, key) = (&mut self.slots[number], &key[KEY_PREFIX_BYTES..]);
-        let Some(row) = row else { return slot.remove(aim.hash, key) };
-        self.writes += 1;
-        self.written_bytes += row.len();
-        if slot.overwrite(aim, key, row) {
-            return;
+        let slot = &mut self.slots[number];
+        self.writes += usize::from(row.is_some());
+        self.written_bytes += row.map_or(0, <[u8]>::len);
+        let (bytes, rows) = (slot.memory_bytes(), slot.len());
+        if slot.store(probe, handle.place(), row, number) {
+            self.bytes = self.bytes + slot.memory_bytes() - bytes;
+            self.has_large_slot |= slot.memory_bytes() > MOST_RESIDENT_SLOT_BYTES;
+            self.inserts += slot.len().saturating_sub(rows);
         }
-        let (bytes, rows) = (slot.memory_bytes(), slot.live().rows);
-        assert!(slot.set(aim.hash, key, row, number), "a table leaves long before a slot is full");
-        self.bytes = self.bytes + slot.memory_bytes() - bytes;
-        self.has_large_slot |= slot.memory_bytes() > MOST_RESIDENT_SLOT_BYTES;
-        self.inserts += slot.live().rows - rows;
     }
 
     /// Judges its recent writes, and says whether the table is better off in the state store. One

@@ -5,7 +5,7 @@
 //! whichever of them it holds by the time it is read. Deletes and expiry apply before the limits do.
 //!
 //! The state store must take in nothing later while the scan is under way. A later checkpoint waits
-//! for the scan's epoch to be done, and a flush for [`Rows::make_room`].
+//! for the scan's epoch to be done, and a flush for [`Rows::make_room`](super::Rows::make_room).
 
 use std::fmt;
 use std::iter::Peekable;
@@ -14,18 +14,16 @@ use std::sync::Arc;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
 use ledgerline_protocol::codec::Put;
+use ledgerline_protocol::saved::Row;
 use ledgerline_protocol::{Epoch, Scan};
 
+use super::fetch::Purpose;
 use super::generation::Generation;
-use super::{Fetch, Fetched, Rows};
-use crate::Output;
-use crate::context::Context;
+use super::{Fetch, Fetched, RangeRows};
 use crate::owner::rounds::run_on;
 
-/// A key and its stored row, or `None` if that was deleted.
-pub(super) type Write<'a> = (&'a [u8], Option<&'a [u8]>);
 type Copied = (Box<[u8]>, Option<Box<[u8]>>);
-type Run<'a> = Box<dyn Iterator<Item = Write<'a>> + 'a>;
+type Run<'a> = Box<dyn Iterator<Item = Row<'a>> + 'a>;
 
 /// Whom a scan is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,14 +32,21 @@ pub(crate) enum Asker {
     Round,
 }
 
+/// A scan's answer.
+pub(crate) struct Page {
+    pub epoch: Epoch,
+    pub asker: Asker,
+    pub index: usize,
+    pub bytes: Vec<u8>,
+}
+
 /// A scan, with all that it needs but the state store's rows.
 #[derive(Clone)]
 pub struct PinnedScan {
     /// What to read from the state store.
     pub scan: Scan,
     epoch: Epoch,
-    /// Its place among the scans that were started with it.
-    index: (Asker, usize),
+    purpose: Purpose,
     /// The page ends with the first row from this key on.
     enough: Option<Vec<u8>>,
     time: LedgerTime,
@@ -58,51 +63,45 @@ impl fmt::Debug for PinnedScan {
     }
 }
 
-impl Rows {
-    /// Starts an epoch's scans, of the rows as they are now.
-    pub fn start_scans(
+impl RangeRows {
+    /// Scans the rows as they are now. Each scan has an index of the asker's choice. Returns the pages
+    /// that are at hand, and the others come from [`Rows::fill`](super::Rows::fill).
+    pub(crate) fn scan(
         &mut self,
-        scans: Vec<Scan>,
         (epoch, time): (Epoch, LedgerTime),
         asker: Asker,
-        context: &mut Context,
-    ) {
-        assert!(!self.is_flushing, "no epoch reserves during a flush");
-        let application = context.setup.application.clone();
+        scans: Vec<(usize, Scan)>,
+    ) -> Vec<Option<Vec<u8>>> {
+        let (indexes, scans): (Vec<_>, Vec<_>) = scans.into_iter().unzip();
         let scans = Vec::from_iter(scans.into_iter().map(|mut scan| {
-            let enough = (asker == Asker::Round).then(|| run_on(&mut scan, &application));
+            let enough = (asker == Asker::Round).then(|| run_on(&mut scan, &self.application));
             (scan, enough.flatten())
         }));
-        let newest = self.copy_newest(&scans, time, context);
-        self.scanning += scans.len();
-        for (index, (scan, enough)) in scans.into_iter().enumerate() {
-            let frozen = self.range(context.layout().range_of(&scan.start)).generations.frozen();
+        let newest = self.copy_newest(&scans, time);
+        let mut pages = Vec::new();
+        for (index, (scan, enough)) in indexes.into_iter().zip(scans) {
+            let frozen = self.generations.frozen.iter();
             let frozen = frozen.filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
             let frozen = frozen.map(|(_, rows)| rows.clone()).collect();
-            let (application, newest, index) =
-                (application.clone(), newest.clone(), (asker, index));
-            let scan = PinnedScan { scan, epoch, index, enough, time, application, frozen, newest };
-            context.output(Output::Fetch(Fetch {
-                epoch,
-                scan: Some(scan.into()),
-                ..Fetch::default()
-            }));
+            let (application, newest) = (self.application.clone(), newest.clone());
+            let purpose = Purpose::Page(asker, index);
+            let scan =
+                PinnedScan { scan, epoch, purpose, enough, time, application, frozen, newest };
+            let scan = Some(scan.into());
+            self.cold.fetches.push(Fetch { epoch, purpose, scan, ..Fetch::default() });
+            pages.push(None);
         }
+        pages
     }
 
-    /// Copies the writes that any of these pages can reach from the generations that still change.
+    /// Copies the writes that any of these pages can reach from the generation that still changes.
     /// Pages may pass very many deletes, so each write is copied once.
-    fn copy_newest(
-        &mut self,
-        scans: &[(Scan, Option<Vec<u8>>)],
-        time: LedgerTime,
-        context: &Context,
-    ) -> Arc<[Copied]> {
+    fn copy_newest(&self, scans: &[(Scan, Option<Vec<u8>>)], time: LedgerTime) -> Arc<[Copied]> {
+        let rows = &self.generations.open;
         let (mut copy, mut copied_to) = (Vec::new(), Vec::new());
         let mut reaches = Vec::from_iter(scans.iter().map(|(scan, enough)| {
-            let rows = self.range(context.layout().range_of(&scan.start)).generations.lending();
             // Older rows can only make the page end sooner than these alone do.
-            let mut alone = PageWriter::new((scan, enough), &context.setup.application, time);
+            let mut alone = PageWriter::new((scan, enough), &self.application, time);
             let mut reach = Scan { is_descending: false, ..scan.clone() };
             match rows.rows_within(scan).find(|&write| !alone.push(write)) {
                 Some((last, _)) if scan.is_descending => reach.start_at(last),
@@ -114,7 +113,6 @@ impl Rows {
         reaches.sort_unstable_by(|one, other| one.start.cmp(&other.start));
         for mut reach in reaches {
             reach.start_at(&copied_to);
-            let rows = self.range(context.layout().range_of(&reach.start)).generations.lending();
             copy.extend(
                 rows.writes_within(&reach).map(|(key, row)| (key.into(), row.map(Box::from))),
             );
@@ -122,18 +120,13 @@ impl Rows {
         }
         copy.into()
     }
-
-    /// The state store has answered a scan.
-    pub fn end_scan(&mut self) {
-        self.scanning -= 1;
-    }
 }
 
 /// Merges runs of writes, each in the scan's order. Of equal keys, the last run's counts.
 pub(super) fn merge<'a>(
-    runs: impl Iterator<Item = impl Iterator<Item = Write<'a>>>,
+    runs: impl Iterator<Item = impl Iterator<Item = Row<'a>>>,
     is_descending: bool,
-) -> impl Iterator<Item = Write<'a>> {
+) -> impl Iterator<Item = Row<'a>> {
     let mut runs: Vec<_> = runs.map(Iterator::peekable).collect();
     std::iter::from_fn(move || {
         let keys = runs.iter_mut().filter_map(|run| Some(run.peek()?.0));
@@ -177,7 +170,7 @@ impl Merge<'_> {
     /// whether it needs more.
     pub fn push(&mut self, key: &[u8], row: &[u8]) -> bool {
         let is_descending = self.of.scan.is_descending;
-        let is_due = |&(it, _): &Write| if is_descending { it >= key } else { it <= key };
+        let is_due = |&(it, _): &Row| if is_descending { it >= key } else { it <= key };
         while let Some(write) = self.pinned.next_if(is_due) {
             let needs_more = self.page.push(write);
             let overrules = write.1.is_some() || !planted!("a-scan-misses-a-delete");
@@ -194,7 +187,7 @@ impl Merge<'_> {
         let PageWriter { mut bytes, has_more, .. } = self.page;
         bytes.put_bytes(&[]);
         bytes.push(has_more.into());
-        Fetched { epoch: self.of.epoch, cells: Vec::new(), scan: Some(self.of.index), rows: bytes }
+        Fetched { epoch: self.of.epoch, purpose: self.of.purpose, keys: Vec::new(), rows: bytes }
     }
 }
 
@@ -228,7 +221,7 @@ impl<'a> PageWriter<'a> {
     }
 
     /// Takes the next key's last write, and says whether it needs more.
-    fn push(&mut self, (key, stored): Write) -> bool {
+    fn push(&mut self, (key, stored): Row) -> bool {
         let PageWriter { scan, table, time, .. } = *self;
         let Some(row) = stored.and_then(|stored| table.live_row(stored, time)) else {
             self.rows += usize::from(stored.is_some() && planted!("expired-rows-fill-a-page"));

@@ -6,18 +6,16 @@ use bytes::Bytes;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of, table_of};
 use ledgerline_protocol::codec::{Malformed, Reader};
 
-use super::index::CellId;
-use super::packed::key_hash;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const NO_CELL: CellId = CellId::MAX;
+use crate::owner::rows::hash_seed;
 
-/// A row's key, and its cell if that is known. A resident table's rows have none.
+/// A row's key.
 #[derive(Clone, Copy)]
 pub(crate) struct Address<'a> {
     pub key: &'a [u8],
-    /// Its [`key_hash`].
+    /// It leaves out the table and the slot.
     pub hash: u64,
-    pub cell: Option<CellId>,
 }
 
 impl Address<'_> {
@@ -34,8 +32,6 @@ pub(crate) struct Addresses {
     /// As byte strings.
     keys: Bytes,
     places: Vec<KeySpan>,
-    /// Whether they were written in scopes, so that nothing has looked for their cells yet.
-    pub(super) are_unlent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,36 +39,22 @@ struct KeySpan {
     hash: u64,
     start: u32,
     end: u32,
-    cell: CellId,
 }
 
 impl Addresses {
-    /// Reads keys, which must all be in these slots. None has a cell yet.
-    pub(super) fn read(keys: Bytes, slots: &Range<u16>) -> Result<Addresses, Malformed> {
+    /// Reads keys, which must all be in these slots.
+    pub fn read(keys: Bytes, slots: &Range<u16>) -> Result<Addresses, Malformed> {
         let (mut reader, mut places) = (Reader(&keys), Vec::with_capacity(keys.len() / 8));
+        let seed = hash_seed();
         while !reader.is_empty() {
             let key = reader.stored_key()?;
             let end = u32::try_from(keys.len() - reader.0.len()).ok();
             let end = end.filter(|_| slots.contains(&slot_of(key)));
             let end = end.ok_or(Malformed("a loan has too many keys, or another range's"))?;
-            let (hash, start) = (key_hash(&key[KEY_PREFIX_BYTES..]), end - key.len() as u32);
-            places.push(KeySpan { hash, start, end, cell: NO_CELL });
+            let hash = xxh3_64_with_seed(&key[KEY_PREFIX_BYTES..], seed);
+            places.push(KeySpan { hash, start: end - key.len() as u32, end });
         }
-        Ok(Addresses { keys, places, are_unlent: false })
-    }
-
-    #[inline]
-    pub(super) fn set_cell(&mut self, place: usize, cell: CellId) {
-        self.places[place].cell = cell;
-    }
-
-    #[inline]
-    pub fn keys(&self) -> Bytes {
-        self.keys.clone()
-    }
-
-    pub fn forget_cells(&mut self) {
-        self.places.iter_mut().for_each(|place| place.cell = NO_CELL);
+        Ok(Addresses { keys, places })
     }
 
     pub fn len(&self) -> usize {
@@ -81,9 +63,9 @@ impl Addresses {
 
     #[inline]
     pub fn get(&self, place: usize) -> Address<'_> {
-        let KeySpan { hash, start, end, cell } = self.places[place];
+        let KeySpan { hash, start, end } = self.places[place];
         let key = &self.keys[start as usize..end as usize];
-        Address { key, hash, cell: (cell != NO_CELL).then_some(cell) }
+        Address { key, hash }
     }
 
     #[inline]

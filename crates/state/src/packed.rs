@@ -1,22 +1,19 @@
-//! The rows of one table and slot in memory: records packed in one buffer, found through four-byte
-//! cells. The state store's cache holds rows in this form, and so does the engine's resident table.
+//! The cached rows of one table and slot: records packed in one buffer, found through four-byte
+//! cells.
 //!
 //! A row costs its own bytes, two for its lengths and five for its cell. Nothing grows bit by bit.
 //! When the buffer or the index is full, the rows are copied to larger ones, which also drops
 //! overwritten records and, if the cache needs that, the oldest rows that nobody has read.
-
-mod aim;
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-pub(crate) use self::aim::{Aim, WARMED_TOGETHER};
+use ledgerline_engine::SlotRows;
 
 /// The room that a load or a rebuild leaves. Slots fill evenly, so with the same room they would all need
-/// their next rebuild, and its fresh memory, at the same moment. In a resident table that would
-/// hold up every epoch for seconds.
+/// their next rebuild, and its fresh memory, at the same moment.
 const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The most that one slot's rows may take. A cell must hold an offset and still have a tag.
@@ -83,11 +80,6 @@ impl Size {
     pub fn roomy_bytes(self, stagger: usize) -> usize {
         self.packed_bytes() * (100 + ROOM_PERCENT.start + stagger * 7 % ROOM_PERCENT.len()) / 100
     }
-
-    /// The least memory worth giving them: with less, every few writes would need a rebuild.
-    pub fn snug_bytes(self) -> usize {
-        self.packed_bytes() + self.packed_bytes() / 8
-    }
 }
 
 /// Records laid end to end: the key's length, the key, the value's length, the value.
@@ -110,7 +102,7 @@ impl Records {
     }
 
     /// Every record's offset, key and value, oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &[u8], &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &[u8], &[u8])> + Clone {
         let mut next = 0;
         std::iter::from_fn(move || {
             let offset = next;
@@ -121,6 +113,11 @@ impl Records {
                 (offset, &self.0[key], &self.0[value])
             })
         })
+    }
+
+    /// The records as a slot of a resident table. Their keys must all differ.
+    pub fn to_slot(&self, slot: u16) -> SlotRows {
+        SlotRows::of(self.iter().map(|(_, key, row)| (key, row)), slot.into())
     }
 
     #[inline(always)]
@@ -241,48 +238,6 @@ impl PackedRows {
     pub fn add(&mut self, hash: u64, key: &[u8], value: &[u8]) -> bool {
         let (Ok(cell) | Err(cell)) = self.search(hash, |_| false);
         self.occupy_empty(cell, hash, key, value)
-    }
-
-    /// Sets a row, making room if need be. It returns false, and the row's old value is gone, if
-    /// the rows would outgrow [`MAX_BYTES`]. Neighbouring slots should differ in `stagger`.
-    #[inline]
-    pub fn set(&mut self, hash: u64, key: &[u8], value: &[u8], stagger: usize) -> bool {
-        self.put(hash, key, value)
-            || (self.grow(Size::of_row(key, value), stagger) && self.add(hash, key, value))
-    }
-
-    /// Rebuilds the rows with room for `extra` and more, unless they would outgrow [`MAX_BYTES`].
-    #[cold]
-    pub fn grow(&mut self, extra: Size, stagger: usize) -> bool {
-        let needed = self.live.plus(extra);
-        if needed.roomy_bytes(stagger) > MAX_BYTES {
-            return false;
-        }
-        let mut grown = PackedRows::with_bytes(needed.roomy_bytes(stagger), needed);
-        self.copy_to(&mut grown, 0);
-        assert_eq!(grown.live.rows, self.live.rows, "a slot lost rows as it grew");
-        *self = grown;
-        true
-    }
-
-    /// Rows whose keys all differ, with room to grow. They must not come near [`MAX_BYTES`].
-    pub fn of(records: &Records, stagger: usize) -> PackedRows {
-        let size = Size { rows: records.iter().count(), record_bytes: records.0.len() };
-        let mut rows = PackedRows::with_bytes(size.roomy_bytes(stagger), size);
-        let is_whole = records.iter().all(|(_, key, value)| rows.add(key_hash(key), key, value));
-        assert!(is_whole, "a slot was built without room for its rows");
-        rows
-    }
-
-    /// A quick copy, with no room for more rows.
-    pub fn copy(&self) -> PackedRows {
-        let cells = self.cells.iter().map(|cell| AtomicU32::new(cell.load(Relaxed))).collect();
-        PackedRows { cells, records: Records(self.records.0.clone()), ..*self }
-    }
-
-    /// Every row's key and value, oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.live_rows().map(|(_, key, value)| (key, value))
     }
 
     /// Deletes a row, if it is here.

@@ -29,8 +29,8 @@ const LARGEST_STRIDE: usize = 128;
 const OUTSIDE_PENALTY_BYTES: usize = 48;
 /// How full a rebuild leaves the places. Slots fill evenly, so with the same room they would all need
 /// their next rebuild, and its fresh memory, at the same moment.
-const REBUILT_PERCENT: Range<usize> = 56..68;
-const FULLEST_PERCENT: usize = 80;
+const REBUILT_PERCENT: Range<usize> = 60..72;
+const FULLEST_PERCENT: usize = 84;
 
 /// The rows of one table and slot, by their keys without the table and slot.
 #[derive(Clone, Default)]
@@ -128,10 +128,10 @@ impl SlotRows {
         rows: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         stagger: usize,
     ) -> SlotRows {
-        // For each least stride that leaves a row a byte to grow by, its rows and their size.
+        // For each stride, the rows that fit no smaller one, and their size.
         let mut classes = [(0, 0); LARGEST_STRIDE / STRIDE_STEP + 2];
         for (key, row) in rows {
-            let class = (inline_bytes(key, row) + 1).div_ceil(STRIDE_STEP).min(classes.len() - 1);
+            let class = inline_bytes(key, row).div_ceil(STRIDE_STEP).min(classes.len() - 1);
             classes[class].0 += 1;
             classes[class].1 += row_bytes(key, Some(row));
         }

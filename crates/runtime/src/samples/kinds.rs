@@ -4,11 +4,13 @@
 //! enum's variant, and otherwise with the value's type. An event is of a new kind if it has a feature
 //! that no earlier one had. A member that has had too many values is free text, and counts no more.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
 
 use ledgerline_api::{Fields, Token};
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::quotes::Quotes;
 
 const MOST_NAMES: usize = 512;
 /// How many places a name may take. It bounds the cost of maps, whose names never end.
@@ -16,13 +18,26 @@ const PLACES_OF_A_NAME: usize = 8;
 const MOST_VALUES: usize = 64;
 const LONGEST_VARIANT_BYTES: usize = 64;
 const VACANT: u32 = 0;
+/// The hash of the name of a value that has none.
+const NO_NAME: u32 = 1;
 
 /// The place of a member's name in [`Kinds`].
 pub(super) struct Member(usize);
 
+/// A member's value, as far as it tells kinds apart.
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Text(&'a [u8]),
+    /// The type of any other, as the byte with which JSON begins it. That is `0` for every digit.
+    Type(u8),
+}
+
 /// The features that one stream's events have had, as hashes. Any thread may read it, while one adds.
 pub(super) struct Kinds {
-    names: Box<[AtomicU32]>,
+    names: Box<[AtomicU32; MOST_NAMES]>,
+    /// How many values each name has had.
+    counts: Box<[AtomicU8; MOST_NAMES]>,
+    /// Each value lies in the first vacant cell from the one that its hash names.
     values: Box<[[AtomicU32; MOST_VALUES]]>,
 }
 
@@ -30,7 +45,8 @@ impl Kinds {
     pub fn new() -> Kinds {
         let vacant = |_| AtomicU32::new(VACANT);
         Kinds {
-            names: (0..MOST_NAMES).map(vacant).collect(),
+            names: Box::new(std::array::from_fn(vacant)),
+            counts: Box::new([const { AtomicU8::new(0) }; _]),
             values: (0..MOST_NAMES).map(|_| std::array::from_fn(vacant)).collect(),
         }
     }
@@ -39,7 +55,11 @@ impl Kinds {
     #[inline]
     pub fn is_new(&self, event: &[u8]) -> bool {
         let mut is_new = false;
-        for_each_feature(event, |name, value| is_new |= self.vacancy_for(name, value).is_some());
+        for_each_feature(
+            event,
+            #[inline(always)]
+            |name, value| is_new |= self.vacancy_for(name, value).is_some(),
+        );
         is_new
     }
 
@@ -48,8 +68,9 @@ impl Kinds {
         let mut members = Vec::new();
         for_each_feature(event, |name, value| {
             if let Some((member, vacancy)) = self.vacancy_for(name, value) {
-                self.names[member.0].store(hash(name), Relaxed);
-                vacancy.store(hash(value), Relaxed);
+                self.names[member.0].store(name, Relaxed);
+                vacancy.store(value.hash(), Relaxed);
+                self.counts[member.0].fetch_add(1, Relaxed);
                 members.push(member);
             }
         });
@@ -57,101 +78,111 @@ impl Kinds {
     }
 
     /// How many values the least varied of these members has had. The more, the likelier it is text.
-    pub fn fewest_values(&self, members: &[Member]) -> Option<usize> {
-        let count = |member: &Member| {
-            self.values[member.0].partition_point(|cell| cell.load(Relaxed) != VACANT)
-        };
-        members.iter().map(count).min()
+    pub fn fewest_values(&self, members: &[Member]) -> Option<u8> {
+        members.iter().map(|member| self.counts[member.0].load(Relaxed)).min()
     }
 
     /// The member of a feature, and the cell for its value, if it is new and there is room.
-    #[inline]
-    fn vacancy_for(&self, name: &[u8], value: &[u8]) -> Option<(Member, &AtomicU32)> {
-        let admits = |cell: &AtomicU32, hash| [hash, VACANT].contains(&cell.load(Relaxed));
-        let name = hash(name);
-        let mut places = (0..PLACES_OF_A_NAME).map(|step| (name as usize / 2 + step) % MOST_NAMES);
-        let place = places.find(|&place| admits(&self.names[place], name))?;
-        let values =
-            Some(&self.values[place]).filter(|all| admits(&all[MOST_VALUES - 1], VACANT))?;
-        let value = hash(value);
-        let cell = values.iter().find(|cell| admits(cell, value))?;
+    #[inline(always)]
+    fn vacancy_for(&self, name: u32, value: Value) -> Option<(Member, &AtomicU32)> {
+        let place = place_in(&self.names, name, PLACES_OF_A_NAME)?;
+        if usize::from(self.counts[place].load(Relaxed)) == MOST_VALUES {
+            return None;
+        }
+        let values = &self.values[place];
+        let cell = &values[place_in(values, value.hash(), MOST_VALUES)?];
         (cell.load(Relaxed) == VACANT).then_some((Member(place), cell))
     }
 }
 
-#[inline]
+/// The cell that has this hash or is vacant, among the first so many that it may take.
+#[inline(always)]
+fn place_in<const N: usize>(cells: &[AtomicU32; N], hash: u32, tries: usize) -> Option<usize> {
+    let mut places = (0..tries).map(|step| (hash as usize / 2).wrapping_add(step) % N);
+    places.find(|&place| [hash, VACANT].contains(&cells[place].load(Relaxed)))
+}
+
+#[inline(always)]
 fn hash(bytes: &[u8]) -> u32 {
     xxh3_64(bytes) as u32 | 1
 }
 
-/// The text itself if it could name a variant, and otherwise one value for all texts.
-#[inline]
-fn variant_in(text: &[u8]) -> &[u8] {
-    let is_word =
-        text.first().is_some_and(|first| first.is_ascii_alphabetic() || !first.is_ascii());
-    if is_word && text.len() <= LONGEST_VARIANT_BYTES { text } else { b"\"" }
-}
-
-#[inline]
-fn for_each_feature(event: &[u8], mut visit: impl FnMut(&[u8], &[u8])) {
-    match (Fields::of(event), event.trim_ascii_start()) {
-        (Some(fields), _) => of_fields(fields, visit),
-        (None, json @ [b'{' | b'[' | b'"', ..]) => of_json(json, visit),
-        // A format of the application's own usually begins with the event's kind.
-        (None, _) => visit(b"", event.get(..1).unwrap_or_default()),
-    }
-}
-
-/// It only skims, since the application parses the event anyway.
-#[inline]
-fn of_json(mut json: &[u8], mut visit: impl FnMut(&[u8], &[u8])) {
-    let mut name: &[u8] = b"";
-    while let Some(text) = take_string(&mut json) {
-        let Some(value) = json.trim_ascii_start().strip_prefix(b":") else {
-            visit(name, variant_in(text));
-            continue;
-        };
-        (name, json) = (text, value.trim_ascii_start());
-        match json {
-            [] | [b'"', ..] => {}
-            [b'0'..=b'9', ..] => visit(name, b"0"),
-            [first, ..] => visit(name, &[b':', *first]),
+impl Value<'_> {
+    /// Texts that could name no variant all have the same.
+    #[inline(always)]
+    fn hash(self) -> u32 {
+        let is_word = |first: &u8| first.is_ascii_alphabetic() || !first.is_ascii();
+        match self {
+            Value::Text(text)
+                if text.first().is_some_and(is_word) && text.len() <= LONGEST_VARIANT_BYTES =>
+            {
+                hash(text)
+            }
+            Value::Text(_) => u32::from(b'"') << 1 | 1,
+            Value::Type(first) => u32::from(first) << 1 | 1,
         }
     }
 }
 
-/// Moves past the next string, and returns what lies between its quotes.
-#[inline]
-fn take_string<'a>(json: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let text = &json[json.iter().position(|&byte| byte == b'"')? + 1..];
-    let mut end = 0;
-    while *text.get(end)? != b'"' {
-        end += if text[end] == b'\\' { 2 } else { 1 };
+/// Visits each value with the hash of its member's name.
+#[inline(always)]
+fn for_each_feature(event: &[u8], mut visit: impl FnMut(u32, Value)) {
+    match (Fields::of(event), event.trim_ascii_start()) {
+        (Some(fields), _) => of_fields(fields, visit),
+        (None, json @ [b'{' | b'[' | b'"', ..]) => of_json(json, visit),
+        // A format of the application's own usually begins with the event's kind.
+        (None, _) => visit(NO_NAME, Value::Type(event.first().copied().unwrap_or_default())),
     }
-    *json = &text[end + 1..];
-    Some(&text[..end])
 }
 
-fn of_fields(mut fields: Fields, mut visit: impl FnMut(&[u8], &[u8])) {
+/// It only skims from quote to quote, since the application parses the event anyway.
+#[inline(always)]
+fn of_json(json: &[u8], mut visit: impl FnMut(u32, Value)) {
+    let (mut quotes, mut name) = (Quotes::new(json), NO_NAME);
+    while let Some(open) = quotes.next()
+        && let Some(close) = quotes.next()
+    {
+        let text = &json[open.wrapping_add(1)..close];
+        let first = match json[close..] {
+            [_, b':', first @ b'!'..=u8::MAX, ..] => Some(first),
+            [_, b',' | b'}', ..] => None,
+            _ => json[close + 1..].trim_ascii_start().strip_prefix(b":").map(first_of_value),
+        };
+        let Some(first) = first else {
+            visit(name, Value::Text(text));
+            continue;
+        };
+        name = hash(text);
+        if first != b'"' {
+            visit(name, Value::Type(if first.is_ascii_digit() { b'0' } else { first }));
+        }
+    }
+}
+
+fn first_of_value(json: &[u8]) -> u8 {
+    json.trim_ascii_start().first().copied().unwrap_or_default()
+}
+
+fn of_fields(mut fields: Fields, mut visit: impl FnMut(u32, Value)) {
     // A bit for each open list or object, innermost last, which is set for an object.
-    let (mut open, mut expects_name, mut name) = (0u128, false, &b""[..]);
+    let (mut open, mut expects_name, mut name) = (0u128, false, NO_NAME);
     while let Some(token) = fields.token() {
         match token {
             Token::Text(text) if expects_name => {
-                (name, expects_name) = (text, false);
+                (name, expects_name) = (hash(text), false);
                 continue;
             }
             Token::End => open >>= 1,
             Token::List | Token::Object => {
                 open = open << 1 | u128::from(token == Token::Object);
-                visit(name, if token == Token::Object { b":{" } else { b":[" });
+                visit(name, Value::Type(if token == Token::Object { b'{' } else { b'[' }));
             }
-            Token::Text(text) => visit(name, variant_in(text)),
-            Token::Bool(value) => visit(name, if value { b":t" } else { b":f" }),
-            Token::Integer(..0) => visit(name, b":-"),
-            Token::Integer(_) => visit(name, b"0"),
-            Token::Float(_) => visit(name, b"."),
-            Token::Null | Token::Bytes(_) | Token::Time(..) => visit(name, b":"),
+            Token::Text(text) => visit(name, Value::Text(text)),
+            Token::Bool(value) => visit(name, Value::Type(if value { b't' } else { b'f' })),
+            Token::Integer(..0) => visit(name, Value::Type(b'-')),
+            Token::Integer(_) => visit(name, Value::Type(b'0')),
+            Token::Float(_) => visit(name, Value::Type(b'.')),
+            Token::Null | Token::Bytes(_) | Token::Time(..) => visit(name, Value::Type(b'n')),
         }
         expects_name = open & 1 == 1;
     }

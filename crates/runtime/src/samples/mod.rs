@@ -10,6 +10,7 @@
 mod conduct;
 mod events;
 mod kinds;
+mod quotes;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

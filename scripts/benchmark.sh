@@ -183,7 +183,8 @@ run_load() {
 
 verify() {
   local final=(--final-snapshot "$work/snapshot")
-  ((entries == 0)) || final=(--stream-snapshot)
+  # A large snapshot would take more of the disk than the ledger does.
+  ((entries == 0 && ${rate##*,} * (warmup + seconds) <= 50000000)) || final=(--stream-snapshot)
   "$ledgerline" verify --config "$ledger/ledgerline.toml" --from "$work/tables" \
     ${posted:+--recording "$work/recording"} "${final[@]}" >"$work/verify.log"
 }

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::hedge::{Answered, Gateways};
+use super::meter::Arrivals;
 use super::pacer::{Scheduled, Traffic};
 use crate::Stream;
 use crate::load::Draft;
@@ -109,7 +110,7 @@ impl Clients {
         let route = &traffic.routes[self.stream as usize];
         loop {
             route.filled.notified().await;
-            let events = route.take(MAX_BATCH_EVENTS);
+            let events = route.take(MAX_BATCH_EVENTS).concat();
             if !events.is_empty() {
                 let exchanged = self.exchange(&events, &traffic).await;
                 exchanged.with_context(|| format!("posting events to {}", self.stream.name()))?;
@@ -136,22 +137,20 @@ impl Clients {
         }
         let Answered { results, was_hedged, was_in_doubt, was_turned_away } = answered?;
         let mut results = std::str::from_utf8(&results)?.lines();
-        let outcomes = events.iter().map(|event| {
+        let mut arrivals = Arrivals::default();
+        for event in events {
             let result = results.next().context("there are fewer results than events")?;
             let answer = Answer::parse(result.as_bytes())
                 .map_err(|flaw| anyhow!("the result `{result}` is wrong: {flaw}"))?;
             let matches = answer.id == EventId::parse(&event.draft.id());
             ensure!(matches, "`{result}` is not the result of `{}`", event.draft.json());
-            Ok(answer.outcome)
-        });
-        let outcomes = outcomes.collect::<Result<Vec<_>>>()?;
+            arrivals.push(event.due, answer.outcome);
+        }
         ensure!(results.next().is_none(), "there are more results than events");
         let mut meter = traffic.meter.lock();
         meter.in_doubt(if was_in_doubt { events.len() } else { 0 });
-        for (event, outcome) in events.iter().zip(outcomes) {
-            meter.result(self.stream as usize, event.due, now, outcome);
-            meter.copied(event.due, was_hedged, was_turned_away);
-        }
+        meter.results(self.stream as usize, &arrivals, now);
+        meter.copied(&arrivals.dues, was_hedged, was_turned_away);
         Ok(())
     }
 

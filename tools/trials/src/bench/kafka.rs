@@ -18,6 +18,7 @@ use tokio::process::Child;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
+use super::meter::Arrivals;
 use super::pacer::{ROUTES, Traffic};
 use super::producer::{Feed, MAX_BATCH_EVENTS, Producer};
 use super::{Part, stock};
@@ -172,11 +173,23 @@ impl KafkaLink {
         match &self.target.client {
             KafkaClient::Own { compress } => {
                 let compression = if *compress { Compression::Lz4 } else { Compression::None };
-                let sources =
-                    self.legs.iter().map(|leg| (leg.route, leg.producer, leg.source.clone()));
-                let producer = Producer::new(&self.client, compression, self.producer_id, sources);
-                tasks.spawn(producer.run(books.clone()));
-                tasks.spawn(self.consume(books));
+                let crews = traffic.plan.crews();
+                if self.target.producers.get() < crews {
+                    self.legs
+                        .iter_mut()
+                        .zip((0..crews).cycle())
+                        .for_each(|(leg, crew)| leg.producer = crew);
+                }
+                let link = Arc::new(self);
+                for index in 0..crews {
+                    let legs = link.legs.iter().filter(|leg| leg.producer % crews == index);
+                    let sources =
+                        legs.clone().map(|leg| (leg.route, leg.producer, leg.source.clone()));
+                    let producer =
+                        Producer::new(&link.client, compression, link.producer_id, sources);
+                    tasks.spawn(producer.run(Arc::new(Crew { books: books.clone(), index })));
+                    tasks.spawn(link.clone().consume(legs.cloned().collect(), books.clone()));
+                }
                 Ok(())
             }
             KafkaClient::Librdkafka { tuned, settings } => {
@@ -189,10 +202,10 @@ impl KafkaLink {
         }
     }
 
-    async fn consume(self, books: Arc<Books>) -> Result<()> {
+    async fn consume(self: Arc<Self>, legs: Vec<Leg>, books: Arc<Books>) -> Result<()> {
         let (consumer, mut deliveries) = Consumer::start(&self.client, ConsumerOptions::default());
-        self.legs.iter().for_each(|it| consumer.assign(&it.results, Position::at(it.results_end)));
-        let routes: HashMap<_, _> = self.legs.iter().map(|it| (&it.results, it.route)).collect();
+        legs.iter().for_each(|it| consumer.assign(&it.results, Position::at(it.results_end)));
+        let routes: HashMap<_, _> = legs.iter().map(|it| (&it.results, it.route)).collect();
         let (mut scratch, mut answers) = (Scratch::default(), Vec::new());
         let mut sieves = [Sieve::default(); ROUTES];
         loop {
@@ -202,10 +215,10 @@ impl KafkaLink {
             match delivery.content {
                 Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
                     let (signature, value) =
-                        (record.header(SIGNATURE_HEADER), record.value.unwrap_or_default());
+                        (|| record.header(SIGNATURE_HEADER), record.value.unwrap_or_default());
                     // Only the ledger writes to its own topics, and the sieve would parse each result again.
                     if self.target.is_native
-                        || sieves[route].is_result(record.offset as u64, signature, value)
+                        || sieves[route].is_result(record.offset as u64, signature(), value)
                     {
                         answers.push(Answer::parse(value));
                     }
@@ -236,20 +249,32 @@ struct Sent {
 impl Books {
     /// Gives `send` the JSON of a route's oldest events that are due.
     pub fn take(&self, route: usize, at_most: usize, mut send: impl FnMut(&[u8])) {
-        let events = self.traffic.routes[route].take(at_most);
-        let mut sent = self.sent[route].lock();
-        for event in &events {
+        let lots = self.traffic.routes[route].take(at_most);
+        let (mut sent, mut json) = (self.sent[route].lock(), Vec::new());
+        for event in lots.iter().flatten() {
             let id = EventId::parse(&event.draft.id()).expect("a UUID is a valid id");
             sent.unacknowledged.push_back(event.due);
             sent.unanswered.push_back((id, event.due));
         }
         drop(sent);
-        let mut json = Vec::new();
-        for event in events {
+        for event in lots.iter().flatten() {
             json.clear();
             event.draft.write_json(&mut json);
             send(&json);
         }
+    }
+
+    /// It is notified when events have fallen due, for a client that has one sender.
+    pub fn filled(&self) -> &Notify {
+        &self.traffic.ticked[0]
+    }
+
+    /// Kafka has taken so many more of a route's events.
+    pub fn acknowledged(&self, route: usize, count: usize) {
+        let (now, mut sent) = (self.traffic.elapsed(), self.sent[route].lock());
+        let count = count.min(sent.unacknowledged.len());
+        let dues = Vec::from_iter(sent.unacknowledged.drain(..count));
+        self.traffic.meter.lock().acknowledged(&dues, now);
     }
 
     pub fn answered(
@@ -257,36 +282,40 @@ impl Books {
         route: usize,
         answers: impl IntoIterator<Item = Result<Answer, &'static str>>,
     ) -> Result<()> {
-        let now = self.traffic.elapsed();
-        let (mut sent, mut meter) = (self.sent[route].lock(), self.traffic.meter.lock());
+        let (now, mut arrivals) = (self.traffic.elapsed(), Arrivals::default());
+        let mut sent = self.sent[route].lock();
         for answer in answers {
             let answer =
                 answer.map_err(|flaw| anyhow!("a result is wrong: {flaw}; run `verify`"))?;
             if let Some((_, due)) = sent.unanswered.pop_front_if(|(id, _)| Some(*id) == answer.id) {
-                meter.result(route, due, now, answer.outcome);
+                arrivals.push(due, answer.outcome);
             }
         }
+        self.traffic.meter.lock().results(route, &arrivals, now);
         Ok(())
     }
 }
 
-impl Feed for Books {
+/// One crew's producer's view of the books.
+struct Crew {
+    books: Arc<Books>,
+    index: usize,
+}
+
+impl Feed for Crew {
     fn filled(&self) -> &Notify {
-        &self.traffic.ticked
+        &self.books.traffic.ticked[self.index]
     }
 
     fn is_empty(&self, route: usize) -> bool {
-        self.traffic.routes[route].is_empty()
+        self.books.traffic.routes[route].is_empty()
     }
 
     fn write(&self, route: usize, batch: &mut BatchWriter) {
-        self.take(route, MAX_BATCH_EVENTS, |json| batch.push(None, Some(json), &[]));
+        self.books.take(route, MAX_BATCH_EVENTS, |json| batch.push(None, Some(json), &[]));
     }
 
     fn acknowledged(&self, route: usize, count: usize) {
-        let now = self.traffic.elapsed();
-        let (mut sent, mut meter) = (self.sent[route].lock(), self.traffic.meter.lock());
-        let count = count.min(sent.unacknowledged.len());
-        sent.unacknowledged.drain(..count).for_each(|due| meter.acknowledged(due, now));
+        self.books.acknowledged(route, count);
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::LATENCY_BOUND;
 use super::brokers::Share;
 use super::pacer::ROUTES;
-use crate::model::Outcome;
+use crate::model::{Outcome, Reason};
 
 /// Durations, to within 1%. In JSON, pairs of microseconds and a count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,6 +163,38 @@ struct RouteState {
     share: Option<usize>,
 }
 
+/// Results that have come together, by the times at which their events were due.
+#[derive(Default)]
+pub(super) struct Arrivals {
+    pub dues: Vec<Duration>,
+    rejections: Vec<(Duration, Reason)>,
+}
+
+impl Arrivals {
+    pub fn push(&mut self, due: Duration, outcome: Outcome) {
+        self.dues.push(due);
+        if let Outcome::Rejected(reason) = outcome {
+            self.rejections.push((due, reason));
+        }
+    }
+}
+
+/// Cuts `dues` into runs within one second whose latencies differ by less than the histograms show,
+/// and which are all late or all not. Each is given by its earliest time, and its length.
+fn alike(mut dues: &[Duration], now: Duration) -> impl Iterator<Item = (Duration, u64)> {
+    std::iter::from_fn(move || {
+        let (&first, later) = dues.split_first()?;
+        let latency = now.saturating_sub(first);
+        let mut end = (first + latency / 256).min(Duration::from_secs(first.as_secs() + 1));
+        if latency > LATENCY_BOUND {
+            end = end.min(now - LATENCY_BOUND);
+        }
+        let count = 1 + later.iter().take_while(|&due| (first..end).contains(due)).count();
+        dues = &dues[count..];
+        Some((first, count as u64))
+    })
+}
+
 /// Measures a run. All times are counted from its start.
 pub(super) struct Meter {
     warmup: Duration,
@@ -209,49 +241,54 @@ impl Meter {
         }
     }
 
-    pub fn acknowledged(&mut self, due: Duration, now: Duration) {
-        if due >= self.warmup {
-            self.tally.input_latency.record(now.saturating_sub(due), 1);
+    /// Kafka has taken the events that were due at these times.
+    pub fn acknowledged(&mut self, dues: &[Duration], now: Duration) {
+        for (due, count) in alike(dues, now).filter(|(due, _)| *due >= self.warmup) {
+            self.tally.input_latency.record(now.saturating_sub(due), count);
         }
     }
 
-    pub fn copied(&mut self, due: Duration, was_hedged: bool, was_turned_away: bool) {
-        self.tally.hedged += u64::from(was_hedged && due >= self.warmup);
-        self.tally.turned_away += u64::from(was_turned_away && due >= self.warmup);
+    pub fn copied(&mut self, dues: &[Duration], was_hedged: bool, was_turned_away: bool) {
+        let measured = || dues.iter().filter(|&&due| due >= self.warmup).count() as u64;
+        self.tally.hedged += if was_hedged { measured() } else { 0 };
+        self.tally.turned_away += if was_turned_away { measured() } else { 0 };
     }
 
     pub fn in_doubt(&mut self, events: usize) {
         self.tally.in_doubt += events as u64;
     }
 
-    pub fn result(&mut self, route: usize, due: Duration, now: Duration, outcome: Outcome) {
+    pub fn results(&mut self, route: usize, arrivals: &Arrivals, now: Duration) {
+        alike(&arrivals.dues, now).for_each(|(due, count)| self.count(route, due, count, now));
+        for (_, reason) in arrivals.rejections.iter().filter(|(due, _)| *due >= self.warmup) {
+            match self.tally.rejections.get_mut(reason.name()) {
+                Some(count) => *count += 1,
+                None => drop(self.tally.rejections.insert(reason.name().to_owned(), 1)),
+            }
+        }
+    }
+
+    fn count(&mut self, route: usize, due: Duration, count: u64, now: Duration) {
         let latency = now.saturating_sub(due);
         let second = self.tally.second(due.as_secs());
-        second.answered += 1;
-        second.late += u64::from(latency > LATENCY_BOUND);
-        second.latency.record(latency, 1);
-        self.recent.record(latency, 1);
-        self.answered += 1;
+        second.answered += count;
+        second.late += if latency > LATENCY_BOUND { count } else { 0 };
+        second.latency.record(latency, count);
+        self.recent.record(latency, count);
+        self.answered += count;
 
         let route = &mut self.routes[route];
         let wait = now.saturating_sub(route.quiet_since.max(due).max(self.warmup));
         self.tally.longest_wait = self.tally.longest_wait.max(wait);
         let second = self.tally.second(now.as_secs());
-        second.arrived += 1;
+        second.arrived += count;
         second.longest_wait = second.longest_wait.max(wait);
         route.quiet_since = route.quiet_since.max(now);
-        route.waiting -= 1;
+        route.waiting -= count;
         if let Some((share, measured)) = route.share.zip(due.checked_sub(self.warmup)) {
             let share = &mut self.tally.shares[share];
-            share.second(measured.as_secs() as usize).record(latency, 1);
+            share.second(measured.as_secs() as usize).record(latency, count);
             share.longest_wait = share.longest_wait.max(wait);
-        }
-
-        if let (Outcome::Rejected(reason), true) = (outcome, due >= self.warmup) {
-            match self.tally.rejections.get_mut(reason.name()) {
-                Some(count) => *count += 1,
-                None => drop(self.tally.rejections.insert(reason.name().to_owned(), 1)),
-            }
         }
     }
 

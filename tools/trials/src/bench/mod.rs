@@ -4,6 +4,8 @@
 //! or a stream of the HTTP API. A link sends them and hands their results to the meter. Latency
 //! runs from the scheduled time, so a slow generator or producer can only make it look worse.
 //!
+//! From 2,000,000 events a second on, several crews share that work.
+//!
 //! Split over machines, every part draws the whole load from the same seed and keeps the events of
 //! its own partitions. Together they send exactly what one machine would, and each latency is still
 //! measured on one clock.
@@ -36,13 +38,12 @@ pub(crate) use self::hedge::is_expired;
 pub use self::http::HttpTarget;
 pub use self::kafka::{KafkaClient, KafkaTarget};
 pub use self::meter::Progress;
-use self::pacer::Traffic;
+use self::pacer::{Drawer, Traffic};
 pub use self::plan::{Burst, Part, Plan};
 pub use self::queued::QueuedProducer;
 pub use self::report::{Report, Summary};
 pub use self::search::Search;
 use self::usage::UsageMeter;
-use crate::load::Generator;
 
 /// A rate is held if 99% of events get their result within this time.
 pub const LATENCY_BOUND: Duration = Duration::from_millis(150);
@@ -100,7 +101,7 @@ impl Bench {
     /// Sends the planned load and waits for its results. `progress` is called every second.
     pub async fn run(&self, plan: Plan, progress: impl FnMut(Progress)) -> Result<Report> {
         plan.check()?;
-        let generator = Generator::new(plan.accounts, plan.load, plan.seed)?;
+        let drawers = Drawer::all_of(&plan)?;
         let mut tasks = JoinSet::new();
         let traffic = match &self.target {
             Target::Kafka(target) => {
@@ -117,7 +118,7 @@ impl Bench {
                 traffic
             }
         };
-        let pacing = traffic.pace(generator, self.batch_interval)?;
+        let pacing = traffic.pace(drawers, self.batch_interval)?;
         let watched = self.watch(&traffic, &mut tasks, progress).await;
         drop(pacing);
         tasks.shutdown().await;

@@ -9,6 +9,8 @@ use crate::load::{Accounts, Load};
 
 const MAX_RATE: u64 = 100_000_000;
 const MAX_SECONDS: u64 = 86_400;
+const RATE_OF_A_CREW: u64 = 1_000_000;
+const MOST_CREWS: u64 = 16;
 
 /// One run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +43,12 @@ impl Plan {
         let bursts_in_time = self.burst.is_none_or(|burst| burst.at_second < self.seconds);
         ensure!(bursts_in_time, "the burst would start after the run has ended");
         Ok(())
+    }
+
+    /// How many *crews* share the work. Each draws some of the events, and has a producer and a consumer
+    /// of some partitions. Only the rate decides it, so that all parts draw the same events.
+    pub(super) fn crews(&self) -> usize {
+        (self.rate / RATE_OF_A_CREW).clamp(1, MOST_CREWS) as usize
     }
 
     pub(super) fn total_seconds(&self) -> u64 {

@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::kafka::{Books, KafkaLink, Leg};
 use super::pacer::ROUTES;
-use super::producer::Feed;
 use crate::load::fresh_seed;
 use crate::model::Answer;
 use crate::verify::kafka::stock_config;

@@ -1,11 +1,12 @@
 //! The `entries` table, which gains a row with nearly every event and so decides the model's size.
 //!
-//! [`Rows`] holds them, under a hash index of row numbers that takes 10 to 20 bytes of memory an
+//! [`Rows`] holds them, under a hash index of row numbers that takes 11 to 21 bytes of memory an
 //! event. The index is cut into pieces, so that growing never needs a second copy of all of it.
 //! An aged entry is computed when it is asked for, and gets a row only once it changes.
 
-use hashbrown::HashTable;
+use std::num::NonZeroU32;
 
+use super::cells::{Cells, Hashed};
 use super::rows::Rows;
 use super::{Entry, EventId};
 use crate::load::{Accounts, AgedEntry};
@@ -14,13 +15,26 @@ const INDEX_PIECES: usize = 256;
 
 #[derive(Clone, Copy)]
 struct Slot {
-    row: u32,
+    /// One more than its number.
+    row: NonZeroU32,
     /// Part of the id, so that the index can grow without reading the rows.
     tag: u32,
 }
 
+impl Slot {
+    fn row(&self) -> usize {
+        self.row.get() as usize - 1
+    }
+}
+
+impl Hashed for Slot {
+    fn hash(&self) -> u64 {
+        hash(self.tag)
+    }
+}
+
 pub(super) struct Entries {
-    index: Vec<HashTable<Slot>>,
+    index: Vec<Cells<Slot>>,
     rows: Rows,
     /// What the aged entries follow from.
     pub aged: Option<Accounts>,
@@ -28,11 +42,18 @@ pub(super) struct Entries {
 
 impl Default for Entries {
     fn default() -> Self {
-        Entries { index: vec![HashTable::new(); INDEX_PIECES], rows: Rows::default(), aged: None }
+        Entries { index: vec![Cells::default(); INDEX_PIECES], rows: Rows::default(), aged: None }
     }
 }
 
 impl Entries {
+    /// As [`Cells::touch`].
+    #[inline]
+    pub fn touch(&self, id: &EventId) -> bool {
+        let (piece, tag) = piece_and_tag(id);
+        self.index[piece].touch(hash(tag))
+    }
+
     pub fn get(&self, id: &EventId) -> Option<Entry> {
         self.row_of(id).map(|row| self.rows.get(row).1).or_else(|| self.aged_entry(id))
     }
@@ -71,16 +92,17 @@ impl Entries {
 
     fn append(&mut self, id: EventId, entry: Entry) -> usize {
         let number = self.rows.push((id, entry));
-        let row = u32::try_from(number).expect("the model takes up to 4 billion events");
+        let row = u32::try_from(number + 1).ok().and_then(NonZeroU32::new);
+        let row = row.expect("the model takes up to 4 billion events");
         let (piece, tag) = piece_and_tag(&id);
-        self.index[piece].insert_unique(hash(tag), Slot { row, tag }, |slot| hash(slot.tag));
+        self.index[piece].add(Slot { row, tag });
         number
     }
 
     fn row_of(&self, id: &EventId) -> Option<usize> {
         let (piece, tag) = piece_and_tag(id);
-        let is_it = |slot: &Slot| slot.tag == tag && self.rows.get(slot.row as usize).0 == *id;
-        self.index[piece].find(hash(tag), is_it).map(|slot| slot.row as usize)
+        let is_it = |slot: &Slot| slot.tag == tag && self.rows.get(slot.row()).0 == *id;
+        self.index[piece].find(hash(tag), is_it).map(Slot::row)
     }
 }
 
@@ -88,7 +110,7 @@ fn piece_and_tag(id: &EventId) -> (usize, u32) {
     (id.0[0] as usize % INDEX_PIECES, id.0[1] as u32)
 }
 
-/// The table takes its bucket from the lowest bits of a hash, and a filter from the highest.
+/// An aged entry's tag is its number, so it is mixed.
 fn hash(tag: u32) -> u64 {
-    (u64::from(tag) << 32) | u64::from(tag)
+    u64::from(tag).wrapping_mul(0x9E37_79B9_7F4A_7C15)
 }

@@ -47,12 +47,12 @@ impl Model {
         // One thread at a time can add to a table, so the two large ones are filled side by side.
         let (accounts, others) = rayon::join(
             || {
-                WALLETS.load(tables, |id, row| wallets.insert(id, row).is_none())?;
+                WALLETS.load(tables, |id, row| wallets.add(id, row))?;
                 FX_POSITIONS.load(tables, |id, row| fx_positions.insert(id, row).is_none())?;
-                MERCHANTS.load(tables, |id, row| merchants.insert(id, row).is_none())
+                MERCHANTS.load(tables, |id, row| merchants.add(id, row))
             },
             || {
-                LIMITS.load(tables, |id, row| limits.insert(id, row).is_none())?;
+                LIMITS.load(tables, |id, row| limits.add(id, row))?;
                 ENTRIES.load(tables, |id, row| entries.add(id, row))
             },
         );
@@ -62,10 +62,10 @@ impl Model {
     /// Compares every row of some tables with the model's. Fails only if they cannot be read.
     pub fn compare(&self, tables: &(impl Lines + ?Sized)) -> Result<Comparison> {
         let mut found = Comparison::default();
-        WALLETS.compare(tables, self.wallets.keys().copied(), |id| self.wallet(id), &mut found)?;
-        let merchants = self.merchants.keys().copied();
+        WALLETS.compare(tables, self.wallets.ids(), |id| self.wallet(id), &mut found)?;
+        let merchants = self.merchants.ids();
         MERCHANTS.compare(tables, merchants, |id| self.merchant(id), &mut found)?;
-        LIMITS.compare(tables, self.limits.keys().copied(), |id| self.limit(id), &mut found)?;
+        LIMITS.compare(tables, self.limits.ids(), |id| self.limit(id), &mut found)?;
         let currencies = self.fx_positions.keys().copied();
         FX_POSITIONS.compare(tables, currencies, |id| self.fx_position(id), &mut found)?;
         ENTRIES.compare(tables, self.entries.ids(), |id| self.entry(id), &mut found)?;
@@ -74,7 +74,7 @@ impl Model {
 
     /// The money in the model.
     pub fn totals(&self) -> Totals {
-        let accounts = self.wallets.values().chain(self.merchants.values());
+        let accounts = self.wallets.rows().chain(self.merchants.rows());
         let balances = accounts.map(|account| (account.currency, account.balance));
         let positions = self.fx_positions.iter().map(|(currency, row)| (*currency, row.position));
         let mut totals = Totals::new();
@@ -224,13 +224,13 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
     fn compare(
         &self,
         tables: &(impl Lines + ?Sized),
-        model_keys: impl Iterator<Item = Key>,
+        model_keys: impl Iterator<Item = Key> + Send,
         model_row: impl Fn(Key) -> Option<Row> + Sync,
         comparison: &mut Comparison,
     ) -> Result<()> {
         let hasher = DefaultHashBuilder::default();
         let seen = Mutex::new((KeySet::default(), None, &mut comparison.totals));
-        self.scan(tables, |rows| {
+        let check = |rows: &[(&str, Key, Row)]| {
             let wrong = rows.iter().find_map(|&(line, key, row)| match model_row(key) {
                 Some(expected) if expected == row => None,
                 Some(expected) => Some(format!("has `{line}`, but the serial run {expected:?}")),
@@ -242,13 +242,13 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
             add_money(totals, money);
             *first_wrong = first_wrong.take().or(wrong);
             Ok(())
+        };
+        let (mut expected, is_whole) = (KeySet::default(), !tables.is_sampled(self.name));
+        std::thread::scope(|threads| {
+            threads.spawn(|| expected.add(&hasher, model_keys.take_while(|_| is_whole)));
+            self.scan(tables, check)
         })?;
         let (keys, wrong, _) = seen.into_inner();
-        let mut expected = KeySet::default();
-        let is_whole = !tables.is_sampled(self.name);
-        if is_whole {
-            expected.add(&hasher, model_keys);
-        }
         let incomplete = (is_whole && keys != expected).then(|| {
             let (found, expected) = (keys.count, expected.count);
             format!("lacks or repeats rows: it has {found}, and the serial run {expected}")

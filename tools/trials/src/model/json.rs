@@ -37,6 +37,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// A string, with its escapes decoded.
+    #[inline(always)]
     pub fn string(&mut self) -> Option<Cow<'a, [u8]>> {
         self.token(b'"')?;
         let mut text = Cow::Borrowed(self.unescaped_run());
@@ -53,11 +54,16 @@ impl<'a> Scanner<'a> {
     }
 
     /// A number in plain digits. A fraction or exponent is left behind, where it fails the object.
+    #[inline(always)]
     pub fn whole_number(&mut self) -> Option<u64> {
         self.peek()?;
-        self.integer_part()?.iter().try_fold(0u64, |number, digit| {
-            number.checked_mul(10)?.checked_add(u64::from(digit - b'0'))
-        })
+        let (mut number, start) = (0u64, self.rest);
+        while let Some((digit @ b'0'..=b'9', rest)) = self.rest.split_first() {
+            number = number.checked_mul(10)?.checked_add(u64::from(digit - b'0'))?;
+            self.rest = rest;
+        }
+        let digits = start.len() - self.rest.len();
+        (digits == 1 || digits > 1 && start[0] != b'0').then_some(number)
     }
 
     /// Consumes `null`, if that is what comes next.
@@ -110,10 +116,12 @@ impl<'a> Scanner<'a> {
         Some(())
     }
 
+    #[inline(always)]
     fn integer_part(&mut self) -> Option<&'a [u8]> {
         self.digits().filter(|digits| digits.len() == 1 || digits[0] != b'0')
     }
 
+    #[inline(always)]
     fn digits(&mut self) -> Option<&'a [u8]> {
         Some(self.take_while(|byte| byte.is_ascii_digit())).filter(|digits| !digits.is_empty())
     }
@@ -137,10 +145,12 @@ impl<'a> Scanner<'a> {
         })
     }
 
+    #[inline(always)]
     fn unescaped_run(&mut self) -> &'a [u8] {
         self.take_while(|byte| byte >= 0x20 && byte != b'"' && byte != b'\\')
     }
 
+    #[inline(always)]
     fn take_while(&mut self, wanted: impl Fn(u8) -> bool) -> &'a [u8] {
         let end = self.rest.iter().position(|&byte| !wanted(byte)).unwrap_or(self.rest.len());
         let (taken, rest) = self.rest.split_at(end);
@@ -152,16 +162,19 @@ impl<'a> Scanner<'a> {
         self.rest.strip_prefix(text).map(|rest| self.rest = rest).is_some()
     }
 
+    #[inline(always)]
     fn token(&mut self, token: u8) -> Option<()> {
         (self.peek()? == token).then(|| self.rest = &self.rest[1..])
     }
 
     /// The next byte that is not white space.
+    #[inline(always)]
     fn peek(&mut self) -> Option<u8> {
         self.take_while(|byte| matches!(byte, b' ' | b'\t' | b'\n' | b'\r'));
         self.rest.first().copied()
     }
 
+    #[inline(always)]
     fn byte(&mut self) -> Option<u8> {
         self.rest.split_off_first().copied()
     }

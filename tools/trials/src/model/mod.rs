@@ -14,6 +14,7 @@
 //! ```
 
 mod answer;
+mod cells;
 mod entries;
 mod event;
 mod files;
@@ -26,6 +27,7 @@ use std::hint::black_box;
 use hashbrown::HashMap;
 
 pub use self::answer::{Answer, Outcome, Reason, SerialPosition};
+use self::cells::ById;
 use self::entries::Entries;
 pub use self::event::{Currency, Event, EventId, Money};
 pub use self::files::{Comparison, Totals, totals_in};
@@ -85,9 +87,9 @@ pub struct Entry {
 /// Tallyway's five tables. The default is empty, and [`Model::load`] reads them from a folder.
 #[derive(Default)]
 pub struct Model {
-    wallets: HashMap<u64, Account>,
-    merchants: HashMap<u64, Account>,
-    limits: HashMap<u64, Limit>,
+    wallets: ById<Account>,
+    merchants: ById<Account>,
+    limits: ById<Limit>,
     fx_positions: HashMap<Currency, FxPosition>,
     entries: Entries,
 }
@@ -123,30 +125,30 @@ impl Model {
     /// Brings the rows of the next few hundred events into the CPU's cache. Lookups that do not
     /// depend on each other wait for memory together, where [`apply`](Self::apply) waits for each.
     pub fn warm<'a>(&self, events: impl Iterator<Item = &'a Event> + Clone) {
-        let payers = || events.clone().map(|event| event.payer);
-        let payees = |stream| {
-            events.clone().filter(move |event| event.stream == stream).map(|event| event.payee)
+        let touch = |event: &Event| {
+            let payers = if event.payment.is_some() { &self.merchants } else { &self.wallets };
+            let payees =
+                if event.stream == Stream::Payments { &self.merchants } else { &self.wallets };
+            let accounts = payers.touch(event.payer) ^ payees.touch(event.payee);
+            accounts ^ self.limits.touch(event.payer) ^ self.entries.touch(&event.id)
         };
-        black_box(payers().filter_map(|id| self.wallet(id)).count());
-        black_box(payers().filter_map(|id| self.limit(id)).count());
-        black_box(payees(Stream::Transfers).filter_map(|id| self.wallet(id)).count());
-        black_box(payees(Stream::Payments).filter_map(|id| self.merchant(id)).count());
-        black_box(events.clone().filter_map(|event| self.entry(event.id)).count());
+        black_box(events.clone().fold(false, |all, event| all ^ touch(event)));
+        black_box(events.filter_map(|event| self.entry(event.payment?)).count());
     }
 
     /// A row of `wallets`.
     pub fn wallet(&self, id: u64) -> Option<Account> {
-        self.wallets.get(&id).copied()
+        self.wallets.get(id)
     }
 
     /// A row of `merchants`.
     pub fn merchant(&self, id: u64) -> Option<Account> {
-        self.merchants.get(&id).copied()
+        self.merchants.get(id)
     }
 
     /// A row of `limits`.
     pub fn limit(&self, wallet: u64) -> Option<Limit> {
-        self.limits.get(&wallet).copied()
+        self.limits.get(wallet)
     }
 
     /// A row of `fx_positions`.
@@ -204,19 +206,19 @@ impl Model {
             Stream::Payments => &mut self.merchants,
             Stream::Transfers | Stream::Refunds => &mut self.wallets,
         };
-        payees.get_mut(&event.payee)?.balance += credit.amount;
+        payees.get_mut(event.payee)?.balance += credit.amount;
         if event.crosses_currencies() {
             self.fx_positions.get_mut(&debit.currency)?.position += debit.amount;
             self.fx_positions.get_mut(&credit.currency)?.position -= credit.amount;
         }
         let payer = if let Some(payment) = &event.payment {
             self.entries.update(payment, |entry| entry.refunded += debit.amount)?;
-            self.merchants.get_mut(&event.payer)?
+            self.merchants.get_mut(event.payer)?
         } else {
-            if let Some(limit) = self.limits.get_mut(&event.payer) {
+            if let Some(limit) = self.limits.get_mut(event.payer) {
                 *limit = limit.after(event);
             }
-            self.wallets.get_mut(&event.payer)?
+            self.wallets.get_mut(event.payer)?
         };
         payer.balance -= debit.amount;
         Some(payer.balance)

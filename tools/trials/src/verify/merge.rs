@@ -10,7 +10,8 @@ use anyhow::Result;
 use super::history::{History, Step};
 use crate::model::SerialPosition;
 
-const CHUNKS_AHEAD: usize = 4;
+/// The histories share this many, and have two at least.
+const CHUNKS_AHEAD: usize = 1024;
 
 /// One history's steps, which another thread prepares. Dropping this stops that thread.
 struct Source {
@@ -27,8 +28,9 @@ pub(super) struct Merge {
 
 impl Merge {
     pub fn start<'a>(histories: Vec<History>, threads: &'a Scope<'a, '_>) -> Result<Merge> {
+        let chunks_ahead = (CHUNKS_AHEAD / histories.len().max(1)).clamp(2, 16);
         let sources = histories.into_iter().map(|history| {
-            let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
+            let (sender, chunks) = sync_channel(chunks_ahead);
             let name = history.name.clone();
             threads.spawn(move || history.send_steps(&sender));
             Source { name, chunks, chunk: Vec::new().into_iter() }
@@ -44,7 +46,13 @@ impl Merge {
         while window.len() < steps
             && let Some(Reverse((_, index))) = self.heads.pop()
         {
-            window.extend(self.sources[index].chunk.next().map(|step| (index, step)));
+            // A history's steps come in long runs.
+            let (chunk, rival) = (&mut self.sources[index].chunk, self.heads.peek());
+            let is_first =
+                |step: &&Step| rival.is_none_or(|next| (step.answer.place, index) < next.0);
+            let run =
+                chunk.as_slice().iter().take(steps - window.len()).take_while(is_first).count();
+            window.extend(chunk.take(run).map(|step| (index, step)));
             self.find_head(index)?;
         }
         Ok(!window.is_empty())

@@ -8,9 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_security::resources::share_of_files;
 use lz4_flex::frame::{AutoFinishEncoder, BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -23,7 +25,8 @@ const EVENTS: &str = "events.lz4";
 const RESULTS: &str = "results.lz4";
 const UNFINISHED: &str = "unfinished";
 const IN_DOUBT: &str = "in-doubt";
-const MERGED_AT_ONCE: usize = 32;
+/// How many histories of a stream are open at once, by the limit on open files.
+const MERGED_AT_ONCE: RangeInclusive<usize> = 32..=256;
 
 /// Writes one client's history. The files are complete once this is dropped.
 pub struct Recorder {
@@ -146,7 +149,8 @@ fn clients(folder: &Path) -> Result<Vec<Client>> {
 }
 
 fn open_few(clients: &[Client]) -> Result<Vec<History>> {
-    let parts = clients.chunks(clients.len().div_ceil(MERGED_AT_ONCE));
+    let most = share_of_files(32).clamp(*MERGED_AT_ONCE.start(), *MERGED_AT_ONCE.end());
+    let parts = clients.chunks(clients.len().div_ceil(most));
     let open = |part: &[Client]| match part {
         [client] => client.open(),
         _ => merge(open_few(part)?),

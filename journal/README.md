@@ -11,6 +11,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka.
 - [hub-design](hub-design.md): the rules and interfaces of the next data path, in which private events run in their lane and the rest on a hub.
+- [results](results.md): storing results compact, what a receipt sums, and compressing nothing twice.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.

@@ -79,7 +79,7 @@ and cells have fixed places, so that choice is each replica's own.
 Today's digest of writes is already a sum over events, whoever ran them. It stays, and `finish` computes it. The prototype hashed only final
 writes, at the owners, which would cost a receipt one more hop. A new batch version changes two things:
 
-- **Reads are left out.** They follow from the rows, which are hashed. This frees receipts from every rule about deferring.
+- **Reads were to be left out,** as they follow from the rows. That [gave a wrong answer](results.md#receipts), so they stay.
 - **Outcomes are summed as frames,** each seeded by its position, and not chained as JSON. So chunks hash in parallel, and a result need not be rendered until it is fetched.
 
 An older batch gets its old digest, as if no read had been deferred. If that differs, and the batch has a read that could have been

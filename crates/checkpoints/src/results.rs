@@ -12,6 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results};
+use ledgerline_support::packing::Probe;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -59,11 +60,11 @@ impl CheckpointStore {
         let mut results =
             self.results_around(partition, count, epoch, &KnownResults::default()).await?;
         results.retain(|results| results.end() > count);
-        Ok(results)
+        Ok(results.iter().map(Results::rendered).collect())
     }
 
     /// As [`CheckpointStore::results_after`], with the earlier results that were read along with
-    /// those. It notes the partition's segments that it has `passed`.
+    /// those, and perhaps compact. It notes the partition's segments that it has `passed`.
     pub(super) async fn results_around(
         &self,
         partition: Partition,
@@ -256,7 +257,11 @@ pub(super) fn take_segment(
         (counts.end, *rest) = (results.end(), later);
     }
     let (start, raw_bytes) = (file.len(), encoded.len());
-    file.extend_from_slice(&compressor()?.compress(encoded)?);
+    let mut compressor = match Probe::default().finds_repeats(encoded) {
+        true => compressor()?,
+        false => zstd::bulk::Compressor::new(zstd::zstd_safe::min_c_level())?,
+    };
+    file.extend_from_slice(&compressor.compress(encoded)?);
     let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
     Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
 }

@@ -85,8 +85,10 @@ impl Saving {
     ) -> bool {
         let Context { done: epoch, complete, now, .. } = shard.context;
         self.stuck_since = (complete > epoch).then_some(now);
-        // A lane also keeps each posted event's answer, which is no larger than its record.
-        let size = |it: &Results| it.bytes() << u8::from(it.partition.is_posted());
+        // A lane also keeps each posted event's answer, which is no larger than its rendered record.
+        let size = |it: &Results| {
+            it.bytes() + if it.partition.is_posted() { it.rendered_bytes() } else { 0 }
+        };
         let sizes = results.iter().map(size).chain(keys.iter().map(KeyRecords::bytes));
         self.results_bytes += sizes.sum::<usize>() as u64;
         self.results.extend(results);

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 
-use bytes::{BufMut, BytesMut};
 use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
 
 /// How a [`BatchWriter`](crate::BatchWriter) compresses a batch.
@@ -14,9 +13,9 @@ pub enum Compression {
     Lz4 = 3,
 }
 
-pub fn compress_lz4(records: &[u8], out: &mut BytesMut) {
+pub fn compress_lz4(records: &[u8], out: &mut Vec<u8>) {
     let frame = FrameInfo::new().block_size(BlockSize::Max64KB);
-    let mut encoder = FrameEncoder::with_frame_info(frame, out.writer());
+    let mut encoder = FrameEncoder::with_frame_info(frame, out);
     encoder.write_all(records).expect("writing to memory cannot fail");
     encoder.finish().expect("writing to memory cannot fail");
 }

@@ -1,7 +1,5 @@
 //! The zigzag variable-length integers, and the strings they measure, that records are made of.
 
-use bytes::{BufMut, BytesMut};
-
 #[inline]
 fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
@@ -13,13 +11,13 @@ pub fn size(value: i64) -> usize {
 }
 
 #[inline]
-pub fn put(out: &mut BytesMut, value: i64) {
+pub fn put(out: &mut Vec<u8>, value: i64) {
     let mut rest = zigzag(value);
     while rest >= 0x80 {
-        out.put_u8(rest as u8 | 0x80);
+        out.push(rest as u8 | 0x80);
         rest >>= 7;
     }
-    out.put_u8(rest as u8);
+    out.push(rest as u8);
 }
 
 /// Reads a 32-bit number from the bytes that `next` gives. Like Java, it takes five bytes at most,
@@ -48,7 +46,7 @@ pub fn string_size(string: Option<&[u8]>) -> usize {
 }
 
 #[inline]
-pub fn put_string(out: &mut BytesMut, string: Option<&[u8]>) {
+pub fn put_string(out: &mut Vec<u8>, string: Option<&[u8]>) {
     put(out, string.map_or(-1, |bytes| bytes.len() as i64));
     out.extend_from_slice(string.unwrap_or_default());
 }

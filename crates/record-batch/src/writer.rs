@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 
 use super::compression::{Compression, compress_lz4};
 use super::{HEADER_BYTES, MAGIC, at, checksum, varint};
@@ -23,7 +23,7 @@ pub struct ProducerSequence {
 #[derive(Debug, Default)]
 pub struct BatchWriter {
     /// Empty, or room for the header followed by the records.
-    buffer: BytesMut,
+    buffer: Vec<u8>,
     count: i32,
     clock_error_ms: i64,
 }
@@ -31,7 +31,7 @@ pub struct BatchWriter {
 impl BatchWriter {
     /// A writer with room for about this many bytes of records.
     pub fn with_capacity(bytes: usize) -> BatchWriter {
-        BatchWriter { buffer: BytesMut::with_capacity(HEADER_BYTES + bytes), ..Self::default() }
+        BatchWriter { buffer: Vec::with_capacity(HEADER_BYTES + bytes), ..Self::default() }
     }
 
     /// Shifts the timestamps of later batches, as a producer with a wrong clock would.
@@ -68,7 +68,7 @@ impl BatchWriter {
 
         let out = &mut self.buffer;
         if self.count == 0 {
-            out.put_bytes(0, HEADER_BYTES);
+            out.resize(HEADER_BYTES, 0);
         }
         varint::put(out, body_bytes as i64);
         // No attributes, and the batch's own timestamp.
@@ -118,10 +118,10 @@ impl BatchWriter {
     ) -> Bytes {
         assert!(self.count > 0, "a batch needs a record");
         let mut batch = match compression {
-            Compression::None => self.buffer.split(),
+            Compression::None => std::mem::take(&mut self.buffer),
             Compression::Lz4 => {
-                let mut compressed = BytesMut::with_capacity(HEADER_BYTES + self.buffer.len() / 2);
-                compressed.put_bytes(0, HEADER_BYTES);
+                let mut compressed = Vec::with_capacity(HEADER_BYTES + self.buffer.len() * 2 / 3);
+                compressed.resize(HEADER_BYTES, 0);
                 compress_lz4(&self.buffer[HEADER_BYTES..], &mut compressed);
                 self.buffer.clear();
                 compressed
@@ -129,7 +129,7 @@ impl BatchWriter {
         };
         let count = std::mem::take(&mut self.count);
         write_header(&mut batch, count, sequence, compression, timestamp_ms);
-        batch.freeze()
+        batch.into()
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledgerline_engine::Input;
+use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_order_log::Records;
 use ledgerline_protocol::LaneId;
 use ledgerline_runtime::log::order::{Packer, Unpacker, read_halted_lane};
@@ -41,4 +42,20 @@ async fn the_replay_of_a_halted_lane_reads_on_though_a_follower_claims_its_end_t
     let wanted = [(0, "logged", false), (1, "logged", true), (2, "added", true)];
     let wanted = wanted.map(|(offset, text, at_end)| (vec![(offset, Bytes::from(text))], at_end));
     assert_eq!(Vec::from_iter(given), wanted);
+}
+
+#[test]
+fn only_batches_that_are_not_compressed_yet_are_compressed() {
+    let event = |number: u64| {
+        let id = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
+        format!(r#"{{"id":"{id:x}","time":1798761600000,"wallet":{number},"currency":"USD"}}"#)
+    };
+    for (compression, is_packed) in [(Compression::None, true), (Compression::Lz4, false)] {
+        let mut writer = BatchWriter::default();
+        (0..2_000).for_each(|number| writer.push(None, Some(event(number).as_bytes()), &[]));
+        let batch = writer.finish(None, compression);
+        let record = Packer::default().pack(&batch);
+        assert_eq!(record != batch, is_packed);
+        assert_eq!(Unpacker::default().unpack(record), batch);
+    }
 }

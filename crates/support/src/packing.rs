@@ -1,5 +1,5 @@
 //! Compressing the order log's batches with Zstandard. Each batch is fsynced on three log servers,
-//! so a byte saved here is saved three times.
+//! so a byte saved here is saved three times. What its producers have compressed is left as it is.
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
@@ -14,24 +14,54 @@ const MOST_UNPACKED_BYTES: u64 = 16 << 20;
 /// A few MiB of records can unpack to gigabytes, so a replica gets about this much at a time.
 const PIECE_BYTES: usize = 1 << 20;
 
+/// How many stretches of its input a [`Probe`] tries, and the length of each.
+const PROBES: usize = 4;
+const PROBE_BYTES: usize = 1 << 10;
+
+/// Tells bytes that are worth compressing from those that are compressed already.
+///
+/// Zstandard still takes 30% off events in LZ4, by coding their letters, but for 165 ns each. It must
+/// then be undone at every replica. See `journal/results.md`.
+pub struct Probe(Compressor<'static>);
+
+impl Default for Probe {
+    fn default() -> Probe {
+        Probe(Compressor::new(QUICK_LEVEL).expect("the level is valid"))
+    }
+}
+
+impl Probe {
+    /// Whether leaving out repeats would save a fifth. Bytes that are too few to sample are said to.
+    pub fn finds_repeats(&mut self, bytes: &[u8]) -> bool {
+        if bytes.len() < 4 * PROBES * PROBE_BYTES {
+            return true;
+        }
+        let shares = bytes.chunks_exact(bytes.len() / PROBES);
+        let sample =
+            Vec::from_iter(shares.map(|share| &share[share.len() / 2..][..PROBE_BYTES])).concat();
+        let packed = self.0.compress(&sample).expect("compressing into memory cannot fail");
+        packed.len() <= sample.len() * 4 / 5
+    }
+}
+
 /// Makes records of batches.
-pub struct Packer(Compressor<'static>);
+pub struct Packer(Compressor<'static>, Probe);
 
 impl Default for Packer {
     fn default() -> Packer {
-        Packer(Compressor::new(LEVEL).expect("the level is valid"))
+        Packer(Compressor::new(LEVEL).expect("the level is valid"), Probe::default())
     }
 }
 
 impl Packer {
     /// For a log that has only one copy of each batch.
     pub fn quick() -> Packer {
-        Packer(Compressor::new(QUICK_LEVEL).expect("the level is valid"))
+        Packer(Compressor::new(QUICK_LEVEL).expect("the level is valid"), Probe::default())
     }
 
-    /// A small batch is left as it is.
+    /// A batch that is small, or compressed already, is left as it is.
     pub fn pack(&mut self, batch: &Bytes) -> Bytes {
-        if batch.len() < PACK_FROM_BYTES {
+        if batch.len() < PACK_FROM_BYTES || !self.1.finds_repeats(batch) {
             return batch.clone();
         }
         self.0.compress(batch).expect("compressing into memory cannot fail").into()

@@ -2,15 +2,19 @@
 //! that holds its checksum. Each also has its own length, so that a segment can be read without links.
 //!
 //! ```text
-//! piece = "LLT" version | height | length | Zstandard(block or index)
+//! piece = "LLT" 1 | height | length | Zstandard(block or index)
+//!       | "LLT" 2 | height | length | block
 //! block = topic index | first offset | (count epoch history timestamp bytes)*
 //! index = link*
 //! ```
+//!
+//! The second form is for records that are compressed or compact already.
 
 use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::topics::{PartitionId, TopicBatch};
 use ledgerline_protocol::{Epoch, Spillable};
+use ledgerline_support::packing::Probe;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::{Link, offset};
@@ -18,6 +22,10 @@ use crate::objects::is_number;
 use crate::results::compressor;
 
 pub(super) const VERSION: u8 = 1;
+const UNCOMPRESSED_VERSION: u8 = 2;
+/// A length that takes five bytes, so that it can be filled in after its block.
+const LENGTH_BYTES: usize = 5;
+const HEAD_BYTES: usize = MAGIC.len() + 2 + LENGTH_BYTES;
 const MAGIC: &[u8] = b"LLT";
 /// What a stock consumer fetches of a partition at once.
 const BLOCK_BYTES: usize = 1 << 20;
@@ -74,8 +82,8 @@ pub(super) struct SegmentWriter {
     segment: Vec<u8>,
     /// Its pieces that are indexes, each after its length.
     indexes: Vec<u8>,
-    raw: Vec<u8>,
     compressor: zstd::bulk::Compressor<'static>,
+    probe: Probe,
 }
 
 impl SegmentWriter {
@@ -84,42 +92,66 @@ impl SegmentWriter {
             name: SegmentName { epoch, time_ms, digest: THIS_SEGMENT },
             segment: Vec::new(),
             indexes: Vec::new(),
-            raw: Vec::new(),
+            probe: Probe::default(),
             compressor: compressor().expect("the compressor's parameters are valid"),
         }
     }
 
     pub fn write_block(&mut self, partition: PartitionId, batches: &[TopicBatch]) -> Link {
-        self.raw.put_number(partition.topic.into());
-        self.raw.put_number(partition.index.into());
-        self.raw.put_number(batches[0].first);
-        self.raw.put_list(batches, |out, batch| {
-            out.put_number(batch.count.into());
-            out.put_number(batch.epoch.0);
-            out.put_number(batch.history.into());
-            out.put_fixed(batch.newest_timestamp_ms.cast_unsigned());
-            // Large results may lie in a spill file, which is checked as it is read.
-            Spillable::from(batch.bytes.clone()).read(|bytes| out.put_bytes(bytes));
-        });
-        self.write_piece(0, batches.iter().map(|it| (it.first, it.end(), it.newest_timestamp_ms)))
+        // Growing step by step would copy a large segment several times.
+        if self.segment.len() > BLOCK_BYTES / 2 {
+            self.segment
+                .reserve((SEGMENT_BYTES + 2 * BLOCK_BYTES).saturating_sub(self.segment.len()));
+        }
+        let spans = batches.iter().map(|it| (it.first, it.end(), it.newest_timestamp_ms));
+        self.write_piece(0, spans, |out| {
+            out.put_number(partition.topic.into());
+            out.put_number(partition.index.into());
+            out.put_number(batches[0].first);
+            out.put_list(batches, |out, batch| {
+                out.put_number(batch.count.into());
+                out.put_number(batch.epoch.0);
+                out.put_number(batch.history.into());
+                out.put_fixed(batch.newest_timestamp_ms.cast_unsigned());
+                // Large results may lie in a spill file, which is checked as it is read.
+                Spillable::from(batch.bytes.clone()).read(|bytes| out.put_bytes(bytes));
+            });
+        })
     }
 
     pub fn write_index(&mut self, links: &[Link]) -> Link {
-        self.raw.put_list(links, |out, link| link.encode(out));
         let spans = links.iter().map(|it| (it.first, it.end, it.newest_timestamp_ms));
-        let index = self.write_piece(links[0].height + 1, spans);
+        let write = |out: &mut Vec<u8>| out.put_list(links, |out, link| link.encode(out));
+        let index = self.write_piece(links[0].height + 1, spans, write);
         self.indexes.put_bytes(&self.segment[index.position as usize..]);
         index
     }
 
-    fn write_piece(&mut self, height: u8, spans: impl Iterator<Item = (u64, u64, i64)>) -> Link {
+    fn write_piece(
+        &mut self,
+        height: u8,
+        spans: impl Iterator<Item = (u64, u64, i64)>,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Link {
         let whole = spans.reduce(|(first, _, newest), (_, end, it)| (first, end, it.max(newest)));
         let (first, end, newest_timestamp_ms) = whole.expect("a piece is not empty");
         let position = self.segment.len();
-        self.segment.extend([MAGIC, &[VERSION, height]].concat());
-        self.segment.put_bytes(&self.compressor.compress(&self.raw).expect("any bytes compress"));
-        let (stored, raw_bytes) = (&self.segment[position..], self.raw.len() as u64);
-        self.raw.clear();
+        self.segment.extend([MAGIC, &[UNCOMPRESSED_VERSION, height], &[0; LENGTH_BYTES]].concat());
+        write(&mut self.segment);
+        let (head, raw) = self.segment[position..].split_at_mut(HEAD_BYTES);
+        let raw_bytes = raw.len() as u64;
+        if self.probe.finds_repeats(raw) {
+            let compressed = self.compressor.compress(raw).expect("any bytes compress");
+            head[MAGIC.len()] = VERSION;
+            self.segment.truncate(position + HEAD_BYTES - LENGTH_BYTES);
+            self.segment.put_bytes(&compressed);
+        } else {
+            for (place, byte) in head[HEAD_BYTES - LENGTH_BYTES..].iter_mut().enumerate() {
+                let continues = u8::from(place + 1 < LENGTH_BYTES) << 7;
+                *byte = (raw_bytes >> (7 * place)) as u8 & 0x7f | continues;
+            }
+        }
+        let stored = &self.segment[position..];
         Link {
             height,
             first,
@@ -214,9 +246,15 @@ fn unpack(link: &Link, stored: &[u8]) -> Result<Vec<u8>, String> {
     if xxh3_64(stored) != link.checksum {
         return Err("a piece of it fails its checksum".into());
     }
-    let Some(rest) = stored.strip_prefix(&*[MAGIC, &[VERSION, link.height]].concat()) else {
+    let head = stored.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
+    let Some((&[version @ (VERSION | UNCOMPRESSED_VERSION), _], rest)) =
+        head.filter(|([_, height], _)| *height == link.height)
+    else {
         return Err("a piece of it is in a format that this binary does not read".into());
     };
-    let compressed = Reader(rest).bytes().map_err(|error| error.to_string())?;
-    zstd::bulk::decompress(compressed, link.raw_bytes as usize).map_err(|error| error.to_string())
+    let content = Reader(rest).bytes().map_err(|error| error.to_string())?;
+    if version == UNCOMPRESSED_VERSION {
+        return Ok(content.to_vec());
+    }
+    zstd::bulk::decompress(content, link.raw_bytes as usize).map_err(|error| error.to_string())
 }

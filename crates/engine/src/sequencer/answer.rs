@@ -2,24 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Outcome, OutcomeFrame, Status, StreamId};
+use ledgerline_api::erased::{OutcomeFrame, Status, StreamId};
 use ledgerline_formats::ResultParts;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
+use ledgerline_protocol::results::{CompactWriter, EventResult};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{
     Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, StreamTopic,
     Ticket,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::outputs::capture;
 use crate::outputs::parcels::Parcels;
 use crate::posted::lines::{Lines, Passage};
 use crate::schemas::records::RecordEncoder;
 use crate::sequencer::declare::{Declared, Envelope};
+use crate::sequencer::digests::OutcomeDigest;
 use crate::sequencer::parts::{Parts, unless_damaged};
 use crate::sequencer::pass_on;
 use crate::spill::ResultPile;
@@ -82,7 +83,7 @@ fn make_answers(
     };
     let ran = (declared.events(), outcomes.weight as usize);
     let mut answers = Answers { ran, ..Answers::default() };
-    let (mut digest, mut names) = (outcomes.writes as u64, (outcomes.writes >> 64) as u64);
+    let mut digest = OutcomeDigest::new(outcomes.writes, declared.sums_outcomes);
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let all_envelopes = Vec::from_iter(declared.envelopes.iter().map(Spillable::open));
     let all_runs =
@@ -93,6 +94,7 @@ fn make_answers(
     let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
     let mut parcels = Parcels::new(setup, (epoch, lane), declared.has_older_records);
     let mut encoder = RecordEncoder::new(declared.has_older_records);
+    let (mut compact, mut members) = (CompactWriter::new(publishes), Vec::new());
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
         let mut events = kept_runs.next().and_then(Option::as_ref).map(|records| Reader(records));
@@ -102,58 +104,76 @@ fn make_answers(
         let schema = setup.layout.schema_of(StreamTopic::for_results_of(partition));
         answers.streams.entry(stream).or_default().events += count;
         let (mut first, end) = (first, first + u64::from(count));
+        // An outside Kafka gets every record at once, and a schema or headers need more than is stored.
+        let is_compact = declared.sums_outcomes
+            && !setup.settings.publishes
+            && schema.is_none()
+            && copied.is_empty();
         let usual_bytes = if is_posted && publishes { 320 } else { 176 };
         while first < end {
             let piece_bytes = setup.layout.limits.results_bytes();
-            let expected_bytes = (end - first) as usize * usual_bytes;
+            let expected_bytes = if is_compact { 0 } else { (end - first) as usize * usual_bytes };
             let mut records =
                 Vec::with_capacity(expected_bytes.min(piece_bytes + piece_bytes / 32));
             let mut count = 0;
-            while first + u64::from(count) < end && records.len() < piece_bytes {
-                let envelope = Envelope::read(envelopes.reader())?;
-                let frame = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+            while first + u64::from(count) < end
+                && records.len().max(compact.rendered_bytes()) < piece_bytes
+            {
+                let Envelope { offset, id, rejection } = Envelope::read(envelopes.reader())?;
+                let frame = rejection.map_or_else(&mut next_outcome, Ok)?;
                 let (writes, frame) = capture::split(frame)?;
                 let outcome =
                     OutcomeFrame(frame).read().ok_or(Malformed("an outcome is damaged"))?;
-                let event = events.as_mut().map(Record::read).transpose()?;
-                let offset = (!is_posted).then_some(envelope.offset);
-                let start =
-                    write_result(&mut json, (offset, envelope.id), epoch, position, &outcome);
-                digest = xxh3_64_with_seed(&json[start..json.len() - 1], digest);
-                names = xxh3_64_with_seed(envelope.id.unwrap_or_default(), names);
-                if !outcome.emitted.is_empty() {
-                    digest = xxh3_64_with_seed(outcome.emitted, digest);
-                }
+                let event = events.as_mut().map(read_event).transpose()?;
+                members.clear();
+                outcome.write_members(&mut members);
+                let own_offset = (!is_posted).then_some(offset);
+                let result =
+                    EventResult { offset: own_offset, epoch, position, id, members: &members };
+                digest.add_event(&result, frame, outcome.emitted);
                 if !(outcome.emitted.is_empty() && writes.is_empty()) {
                     parcels.add(outcome.emitted, writes, position)?;
                 }
                 if let Status::Rejected { reason } = outcome.status {
                     answers.streams.entry(stream).or_default().count_rejections(reason, 1);
-                    if let Some((id, event)) = dead_letters.zip(event.as_ref())
+                    if let Some((id, (event, _))) = dead_letters.zip(event.as_ref())
                         && pass_on::is_fault(reason)
                     {
+                        json.clear();
+                        result.write(&mut json);
                         let letter =
                             pass_on::dead_letter((partition, event), (reason, &json), &mut headers);
                         parcels.add_record(id, letter, position)?;
                     }
                 }
                 (position, count) = (position + 1, count + 1);
-                if let Some(event) = event.as_ref().filter(|_| is_posted) {
-                    lines.push(&json);
-                    if publishes {
-                        lines.wrap(&mut json, event.payload);
-                    }
+                if is_posted {
+                    lines.push(&result);
                 }
-                let raw_headers =
-                    event.map_or(&[][..], |it| pass_on::copied_headers(&it, copied, &mut headers));
-                let key = envelope.id.filter(|_| publishes);
+                let wrapped = event.as_ref().filter(|_| is_posted && publishes);
+                if is_compact {
+                    compact.push(&result, wrapped.map(|(event, stored)| (event, *stored)));
+                    continue;
+                }
+                json.clear();
+                match wrapped {
+                    Some((event, _)) => result.write_with(event.payload, &mut json),
+                    None => result.write(&mut json),
+                }
+                let raw_headers = event.map_or(&[][..], |(event, _)| {
+                    pass_on::copied_headers(&event, copied, &mut headers)
+                });
+                let key = id.filter(|_| publishes);
                 let mut record = OutputRecord { key, value: Some(&json), raw_headers };
                 if let Some(schema) = schema {
-                    let (Envelope { offset, id, .. }, position) = (envelope, position as u64 - 1);
+                    let position = result.position as u64;
                     let parts = ResultParts { offset, epoch: epoch.0, position, id, outcome };
                     record = encoder.encode(schema, record, Some(&parts));
                 }
                 record.write(&mut records);
+            }
+            if is_compact {
+                records = compact.finish();
             }
             let is_unusual = |bytes: usize| bytes > count as usize * USUAL_OUTCOME_BYTES;
             let keep = |text: Vec<u8>| match is_unusual(text.len()) {
@@ -175,7 +195,7 @@ fn make_answers(
     }
     for (position, &ticket) in (position..).zip(&declared.reads) {
         let (mut body, outcome) = (Vec::new(), next_outcome()?);
-        digest = xxh3_64_with_seed(outcome, digest);
+        digest.add_read(outcome, position);
         // A deferred read has no outcome, and its reply has no body.
         if !outcome.is_empty() {
             body.put_number(epoch.0);
@@ -187,8 +207,7 @@ fn make_answers(
     let read = opened.iter().flatten().chain(&all_envelopes).chain(all_runs.iter().flatten());
     read.for_each(Opened::check_again);
     (answers.results, answers.parcels) = (results.pieces, parcels.finish());
-    let digest = Digest { values: digest, names: Some(names) };
-    answers.digest = declared.gets_receipt.then_some(digest);
+    answers.digest = declared.gets_receipt.then(|| digest.finish());
     Ok(answers)
 }
 
@@ -198,47 +217,10 @@ impl Answers {
     }
 }
 
-/// Replaces `json` with a result, and returns where the outcome's members begin.
+/// The next record, and the bytes that it is read from.
 #[inline]
-fn write_result(
-    json: &mut Vec<u8>,
-    (offset, id): (Option<i64>, Option<&[u8]>),
-    epoch: Epoch,
-    position: usize,
-    outcome: &Outcome,
-) -> usize {
-    let mut digits = itoa::Buffer::new();
-    json.clear();
-    json.push(b'{');
-    if let Some(offset) = offset {
-        json.extend_from_slice(br#""offset":"#);
-        json.extend_from_slice(digits.format(offset).as_bytes());
-        json.push(b',');
-    }
-    json.extend_from_slice(br#""epoch":"#);
-    json.extend_from_slice(digits.format(epoch.0).as_bytes());
-    json.extend_from_slice(br#","position":"#);
-    json.extend_from_slice(digits.format(position).as_bytes());
-    if let Some(id) = id {
-        json.extend_from_slice(br#","id":"#);
-        write_string(json, id);
-    }
-    json.push(b',');
-    let start = json.len();
-    outcome.write_members(json);
-    json.push(b'}');
-    start
-}
-
-#[inline]
-fn write_string(json: &mut Vec<u8>, text: &[u8]) {
-    // Folding, unlike stopping at the first find, lets the compiler look at many bytes at once.
-    let needs_escapes = |any, &byte: &u8| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\');
-    if text.iter().fold(false, needs_escapes) {
-        serde_json::to_writer(json, &String::from_utf8_lossy(text)).expect("memory takes it");
-    } else {
-        json.push(b'"');
-        json.extend_from_slice(text);
-        json.push(b'"');
-    }
+fn read_event<'a>(records: &mut Reader<'a>) -> Result<(Record<'a>, &'a [u8]), Malformed> {
+    let start = records.0;
+    let record = Record::read(records)?;
+    Ok((record, &start[..start.len() - records.0.len()]))
 }

@@ -47,6 +47,8 @@ pub(crate) struct Declared {
     pub(crate) gets_receipt: bool,
     /// As [`Batch::has_older_records`].
     pub(crate) has_older_records: bool,
+    /// As [`Batch::sums_outcomes`].
+    pub(crate) sums_outcomes: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event, in parts of a few MiB.
     pub(crate) envelopes: Vec<Spillable>,
@@ -231,6 +233,7 @@ pub(crate) fn declare(
         batch_bytes: batch.expanded_bytes(),
         gets_receipt: batch.gets_receipt(),
         has_older_records: batch.has_older_records,
+        sums_outcomes: batch.sums_outcomes,
         publishes: settings.publishes || batch.topics.is_some(),
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes,

@@ -11,6 +11,7 @@ pub(crate) mod cadence;
 pub(crate) mod clock;
 pub(crate) mod cutter;
 pub(crate) mod declare;
+mod digests;
 pub(crate) mod dispatch;
 pub(crate) mod head;
 pub(crate) mod intake;

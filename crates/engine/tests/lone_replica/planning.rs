@@ -64,6 +64,8 @@ fn a_forwarded_row_expires_exactly_when_a_lent_one_does() {
             setup.layout.events_per_executor = 8;
         });
         bench.logs_old_batches = logs_old_batches;
+        // It forwards rows, and its receipts are those of the old batches.
+        bench.batch_version = Some(8);
         let mut random = (0u64..).map(|seed| xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
         let mut below = |end| random.next().unwrap() % end;
         for _ in 0..200 {

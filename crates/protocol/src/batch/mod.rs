@@ -100,6 +100,9 @@ pub struct Batch {
     /// run did. By those, an update may change no column, a schema leaves members out unnoticed, and
     /// executors get every event decoded.
     pub has_older_records: bool,
+    /// Whether its format names the receipt that sums its outcomes, and results that may be compact.
+    /// An older batch's receipt chains the results' JSON.
+    pub sums_outcomes: bool,
     /// The rules by which its format says that its events are read and run.
     pub rules: Rules,
     /// Its events, partition by partition.
@@ -181,6 +184,7 @@ impl Batch {
         batch.read_sections(version, reader, bytes)?;
         batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;
         batch.has_older_records = version <= LAST_VERSION_OF_OLDER_RECORDS;
+        batch.sums_outcomes = version > VERSION_OF_SECOND_RULES;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }

@@ -25,6 +25,9 @@ use crate::gateway::Gateway;
 /// An epoch that a read has run in is done here within a few of these, unless this node lags.
 const DONE_POLL: Duration = Duration::from_millis(2);
 const LAG_PATIENCE: Duration = Duration::from_secs(8);
+/// More than Kafka's format adds to a batch of results, and to each of them.
+const BATCH_HEAD_BYTES: usize = 64;
+const RECORD_FRAME_BYTES: usize = 12;
 
 /// A node's way to the records of its ledger's topics. Cloning is cheap.
 #[derive(Clone)]
@@ -120,15 +123,19 @@ impl Records {
     /// fit into `most_bytes`. Empty if the offset is outside this node's extent.
     pub fn read(&self, id: PartitionId, offset: u64, most_bytes: usize) -> Reply<Vec<TopicBatch>> {
         let serve = move |stored: Vec<TopicBatch>| {
-            let mut bytes = 0;
-            let fits = |batch: &TopicBatch| {
-                let is_first = bytes == 0;
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            for batch in stored {
+                // Its size is judged first, so that nothing is rendered in vain.
+                if bytes > 0 && bytes + most_served_bytes(id, &batch) > most_bytes {
+                    break;
+                }
+                let batch = served(id, batch)?;
                 bytes += batch.bytes.len();
-                is_first || bytes <= most_bytes
-            };
-            stored.into_iter().map(|batch| served(id, batch)).take_while(fits).collect()
+                batches.push(batch);
+            }
+            Ok(batches)
         };
-        self.stored(id, offset, most_bytes).map_ok(serve).boxed()
+        self.stored(id, offset, most_bytes).map(move |stored| serve(stored?)).boxed()
     }
 
     /// As [`Records::read`], for a reader of an output that is no Kafka client.
@@ -141,7 +148,9 @@ impl Records {
         let Some(id) = PartitionId::of_output(output) else {
             return future::err(Unavailable).boxed();
         };
-        let unwrap = move |all: Vec<_>| all.into_iter().map(|it| results_in(output, it)).collect();
+        let unwrap = move |all: Vec<_>| {
+            all.into_iter().map(|it| results_in(output, it).rendered()).collect()
+        };
         self.stored(id, offset, most_bytes).map_ok(unwrap).boxed()
     }
 
@@ -151,7 +160,8 @@ impl Records {
             return future::err(Unavailable).boxed();
         };
         let found = log.borrow().first_since(timestamp_ms);
-        found.map_ok(move |found| found.map(|batch| served(id, batch))).map_err(unreadable).boxed()
+        let serve = move |batch| served(id, batch);
+        found.map(move |found| found.map_err(unreadable)?.map(serve).transpose()).boxed()
     }
 
     /// The end of a partition that this node holds, beyond every offset that any node had shown or
@@ -256,16 +266,30 @@ fn results_in(partition: Partition, batch: TopicBatch) -> Results {
     Results { partition, epoch, first, count, records: bytes.into() }
 }
 
+/// The output whose results a partition stores, unless it stores its producers' batches.
+fn output_of(id: PartitionId) -> Option<Partition> {
+    id.partition().filter(|_| !id.is_source())
+}
+
+fn most_served_bytes(id: PartitionId, batch: &TopicBatch) -> usize {
+    let Some(output) = output_of(id) else { return batch.bytes.len() };
+    let framing_bytes = BATCH_HEAD_BYTES + RECORD_FRAME_BYTES * batch.count as usize;
+    results_in(output, batch.clone()).rendered_bytes() + framing_bytes
+}
+
 /// A stored batch in Kafka's format. Results are put into it only here, so that the replicas that no
 /// consumer reads pay nothing for it.
-fn served(id: PartitionId, batch: TopicBatch) -> TopicBatch {
-    let Some(output) = id.partition().filter(|_| !id.is_source()) else { return batch };
-    let mut writer = BatchWriter::with_capacity(batch.bytes.len() + 12 * batch.count as usize);
-    for record in results_in(output, batch.clone()).whole_records() {
-        writer.push_any(record.key, record.value, read_headers(record.raw_headers));
+fn served(id: PartitionId, batch: TopicBatch) -> Result<TopicBatch, Unavailable> {
+    let Some(output) = output_of(id) else { return Ok(batch) };
+    let mut writer = BatchWriter::with_capacity(most_served_bytes(id, &batch));
+    let rendered = results_in(output, batch.clone()).render(|record| match record.raw_headers {
+        [] => writer.push(record.key, record.value, &[]),
+        raw => writer.push_any(record.key, record.value, read_headers(raw)),
+    });
+    rendered.map_err(unreadable)?;
+    if writer.count() != batch.count as usize {
+        return Err(unreadable("a batch holds another number of records than it says"));
     }
-    TopicBatch {
-        bytes: writer.finish_at(batch.newest_timestamp_ms, None, Compression::None),
-        ..batch
-    }
+    let bytes = writer.finish_at(batch.newest_timestamp_ms, None, Compression::None);
+    Ok(TopicBatch { bytes, ..batch })
 }

@@ -272,7 +272,7 @@ impl History {
     }
 
     fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
-        let partition = results.partition;
+        let (partition, results) = (results.partition, &results.rendered());
         if partition.output_id().is_some() {
             return self.emitted.note(results);
         }

@@ -193,6 +193,7 @@ impl World<'_> {
 
     pub(super) fn check_results_size(&self, all: &[Results]) -> Verdict {
         for results in all.iter().filter(|results| results.count > 1) {
+            let results = results.rendered();
             let sizes = results.iter().map(|(_, json)| json.len()).take(results.count as usize - 1);
             let is_bounded = sizes.sum::<usize>() < self.scenario.limits.results_bytes();
             check!(is_bounded, Bounded, "a piece of results has {} bytes", results.bytes());

@@ -1,16 +1,23 @@
 //! Finished results, as they go to a results partition and into checkpoints.
+//!
+//! A piece holds either its records as they are served, or `compact` results, which are rendered
+//! whenever they are read. Only a ledger without an outside Kafka has those.
+
+mod compact;
+mod json;
+mod uuid;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
+use self::compact::Compact;
+pub use self::compact::CompactWriter;
+pub use self::json::EventResult;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, Partition, Spillable};
 
-/// How a posted event's record, `{"event":TEXT,"result":{...}}`, begins.
-pub const EVENT: &[u8] = br#"{"event":"#;
-/// A string's quotes are escaped, so the first of these in a record is the record's own.
-pub const RESULT: &[u8] = br#","result":"#;
+const SOUND: &str = "results are checked as they come from a file";
 
 /// No key and an empty value. In place of a record, they announce one in the long form.
 const LONG_FORM: [u8; 2] = [0, 0];
@@ -69,7 +76,7 @@ pub struct Results {
     pub first: u64,
     /// How many results there are.
     pub count: u32,
-    /// Each [`OutputRecord`].
+    /// Each [`OutputRecord`], or what a [`CompactWriter`] has made.
     pub records: Spillable,
 }
 
@@ -99,13 +106,61 @@ impl Results {
         self.records.len()
     }
 
+    /// At least what they take once they are rendered.
+    pub fn rendered_bytes(&self) -> usize {
+        self.compact_head().map_or(self.bytes(), |compact| compact.rendered_bytes)
+    }
+
+    fn compact_head(&self) -> Option<Compact<'_>> {
+        Compact::of(self.records.part(0..self.bytes().min(Compact::MOST_HEAD_BYTES))).ok()?
+    }
+
+    /// Visits each record as it is served.
+    #[inline]
+    pub fn render(&self, mut visit: impl FnMut(OutputRecord)) -> Result<(), Malformed> {
+        self.records.read(|records| {
+            let Some(compact) = Compact::of(records)? else {
+                let mut reader = Reader(records);
+                while !reader.is_empty() {
+                    visit(OutputRecord::read(&mut reader)?);
+                }
+                return Ok(());
+            };
+            let (has_keys, mut json) = (compact.is_topic, Vec::new());
+            compact.read(|result, event| {
+                json.clear();
+                match event {
+                    Some(event) => result.write_with(event, &mut json),
+                    None => result.write(&mut json),
+                }
+                let key = result.id.filter(|_| has_keys);
+                visit(OutputRecord { key, value: Some(&json), raw_headers: &[] });
+            })
+        })
+    }
+
+    /// The same results, with their records as they are served.
+    pub fn rendered(&self) -> Results {
+        let Some(Compact { rendered_bytes, .. }) = self.compact_head() else { return self.clone() };
+        let mut records = Vec::with_capacity(rendered_bytes);
+        self.render(|record| record.write(&mut records)).expect(SOUND);
+        Results { records: records.into(), ..self.clone() }
+    }
+
     /// Each result's key, which is its event's id, and its JSON.
+    ///
+    /// # Panics
+    /// Unless they are [rendered](Results::rendered).
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
         self.whole_records().map(|record| (record.key, record.value.unwrap_or_default()))
     }
 
     /// The records, with their headers.
+    ///
+    /// # Panics
+    /// Unless they are [rendered](Results::rendered).
     pub fn whole_records(&self) -> impl Iterator<Item = OutputRecord<'_>> {
+        assert!(self.compact_head().is_none(), "compact results are rendered before they are lent");
         self.records.items(|records| {
             let mut reader = Reader(records);
             std::iter::from_fn(move || OutputRecord::read(&mut reader).ok())
@@ -115,11 +170,34 @@ impl Results {
     /// Appends those of the posted events' results with these numbers that it holds, as a client
     /// gets them: each on a line.
     pub fn write_lines(&self, numbers: Range<u64>, out: &mut Vec<u8>) {
-        let numbered = (self.first..numbers.end).zip(self.iter());
-        for (_, (_, record)) in numbered.filter(|(number, _)| *number >= numbers.start) {
-            out.extend_from_slice(result_in(record));
-            out.push(b'\n');
-        }
+        let mut own = self.first..;
+        let mut is_wanted = || own.next().is_some_and(|number| numbers.contains(&number));
+        let written = self.records.read(|records| match Compact::of(records)? {
+            Some(compact) => compact.read(|result, _| {
+                if is_wanted() {
+                    result.write(out);
+                    out.push(b'\n');
+                }
+            }),
+            None => self.render(|record| {
+                if is_wanted() {
+                    out.extend_from_slice(json::result_in(record.value.unwrap_or_default()));
+                    out.push(b'\n');
+                }
+            }),
+        });
+        written.expect(SOUND);
+    }
+
+    /// Fails unless it holds as many results as it says, and all of them can be read.
+    fn check(&self) -> Result<(), Malformed> {
+        let mut count = 0;
+        self.records.read(|records| match Compact::of(records)? {
+            Some(compact) => compact.read(|_, _| count += 1),
+            None => self.render(|_| count += 1),
+        })?;
+        let is_whole = count == u64::from(self.count);
+        is_whole.then_some(()).ok_or(Malformed("it holds another number of results than it says"))
     }
 
     /// Appends the form that [`Results::decode_all`] reads. The caller adds a checksum.
@@ -154,18 +232,9 @@ impl Results {
                 count: reader.number()?,
                 records: bytes.slice_ref(reader.bytes()?).into(),
             };
-            if results.iter().count() != results.count as usize {
-                return Err(Malformed("it holds another number of results than it says"));
-            }
+            results.check()?;
             all.push(results);
         }
         Ok(all)
     }
-}
-
-/// The result within a record. A ledger that publishes nothing keeps bare results.
-fn result_in(record: &[u8]) -> &[u8] {
-    let rest = record.strip_prefix(EVENT).and_then(|rest| rest.strip_suffix(b"}"));
-    let result = rest.and_then(|rest| Some(&rest[memchr::memmem::find(rest, RESULT)?..]));
-    result.map_or(record, |result| &result[RESULT.len()..])
 }

@@ -1,0 +1,47 @@
+# Results are stored compact, and nothing is compressed twice
+
+## The problem
+
+A profile of an embedded ledger at 500,000 events/s over native topics showed these costs between the client's socket and the scheduler.
+
+| what | cost an event |
+| --- | --- |
+| The sampler skims and hashes every member of the JSON. | 350 ns |
+| A result is kept as 176 bytes of key and JSON until its checkpoint, hashed seven times, and compressed. | 340 ns to compress |
+| Zstandard runs over the producers' LZ4, in the order log and again in segments. | 165 ns each time |
+
+At 5,000,000 events/s, ten seconds of such results are 8.8 GB of memory.
+
+## Results
+
+| option | memory | disk | why not, or why |
+| --- | --- | --- | --- |
+| Render once, straight into the Kafka batch. | 185 bytes | 185, or about 35 for 340 ns | Every replica renders, though one is read. Fresh memory costs more than rendering does. |
+| Store the outcome, and take the id from the event. | 8 | 8 | A fetch would decompress the source and call the application, whose next version may parse it otherwise. |
+| **Store the id and the outcome's JSON, without repeats.** | 24 | 24 | Chosen. The application has no part in rendering. |
+
+A UUID takes 16 bytes. Any other id, and the outcome's members, share their start with those of the result before. That leaves so little that
+a general compressor is not run, unless a sample finds repeats, as in outcomes with many members.
+
+Results for an outside Kafka, in a schema, or with copied headers are rendered at once, as before. So are those of older batches, since a part
+that an older release uploaded must compare equal to the replay's.
+
+## Receipts
+
+From version 9 of the batch, a receipt sums a hash of each outcome's frame and of each id, seeded by the position.
+
+The design also left reads out, since they follow from the rows, which are hashed. **That was wrong,** and `simulate 15 --builds` showed it within a
+minute. A reply waits only for its own lane's receipt, and the row that it shows may be hashed in another's. So a build with other logic let out a
+row that no receipt ever confirmed. Reads are summed like outcomes, and a later scheduler must defer the same ones, or compare only names.
+
+## Compressing once
+
+Before it compresses a batch or a block, a writer tries 4 KiB of it without entropy coding. If that does not save a fifth, the bytes are stored
+as they are. This needs no knowledge of what they hold, and costs about 1% of compressing. It has a price: Zstandard took LZ4's 97 bytes an event to 68, by
+coding the letters of ids and numbers. A producer that wants those bytes back can use Zstandard itself. Uncompressed random text, such as Base64, is
+left alone too.
+
+## The sampler
+
+Skimming one event in 64 would be free, but misses a rare variant, which is what samples are for. It still reads every event. It finds quotes 64 bytes
+at a time, hashes a name once, and looks a value up in one probe. In a loop over Tallyway's events that took it from 148 ns to 77, on a busy machine.

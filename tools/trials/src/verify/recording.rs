@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, Write};
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -25,8 +24,9 @@ const EVENTS: &str = "events.lz4";
 const RESULTS: &str = "results.lz4";
 const UNFINISHED: &str = "unfinished";
 const IN_DOUBT: &str = "in-doubt";
-/// How many histories of a stream are open at once, by the limit on open files.
-const MERGED_AT_ONCE: RangeInclusive<usize> = 32..=256;
+const MERGED_AT_ONCE: usize = 32;
+/// So many of the files that the process may open allow one more thread to merge.
+const FILES_FOR_A_THREAD: u64 = 512;
 
 /// Writes one client's history. The files are complete once this is dropped.
 pub struct Recorder {
@@ -99,7 +99,9 @@ fn cannot_record(folder: &Path) -> String {
 pub fn histories(folder: &Path) -> Result<Vec<History>> {
     let (clients, mut histories) = (clients(folder)?, Vec::new());
     for of_stream in clients.chunk_by(|one, other| one.stream == other.stream) {
-        histories.extend(open_few(of_stream)?);
+        let parts = of_stream.par_chunks(of_stream.len().div_ceil(MERGED_AT_ONCE));
+        let parts = parts.with_min_len(MERGED_AT_ONCE / share_of_files(FILES_FOR_A_THREAD));
+        histories.extend(parts.map(open_as_one).collect::<Result<Vec<_>>>()?);
     }
     Ok(histories)
 }
@@ -148,14 +150,12 @@ fn clients(folder: &Path) -> Result<Vec<Client>> {
     Ok(clients)
 }
 
-fn open_few(clients: &[Client]) -> Result<Vec<History>> {
-    let most = share_of_files(32).clamp(*MERGED_AT_ONCE.start(), *MERGED_AT_ONCE.end());
-    let parts = clients.chunks(clients.len().div_ceil(most));
-    let open = |part: &[Client]| match part {
-        [client] => client.open(),
-        _ => merge(open_few(part)?),
-    };
-    parts.map(open).collect()
+fn open_as_one(clients: &[Client]) -> Result<History> {
+    if let [client] = clients {
+        return client.open();
+    }
+    let parts = clients.chunks(clients.len().div_ceil(MERGED_AT_ONCE));
+    merge(parts.map(open_as_one).collect::<Result<_>>()?)
 }
 
 /// Joins one stream's histories by the places of their results. Each keeps its own order, so a

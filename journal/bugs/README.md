@@ -292,6 +292,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A registry's denial, or a batch's size, rejected valid events](a-denial-rejects-valid-events.md)
 - [A node without a count spread wrong clocks](a-node-without-a-count-spreads-wrong-clocks.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
+- [An older copy of a backup got a hole, if it was mounted under a running follower](an-older-copy-of-a-backup-got-a-hole.md)
 - [A late follower took another history for a gap](late-follower-takes-another-history.md)
 - [`layout apply` took away what a restore had kept](layout-apply-undoes-a-restore.md)
 - [A lease was renewed without its backup](lease-renewed-without-its-backup.md)

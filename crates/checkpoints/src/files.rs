@@ -56,6 +56,11 @@ impl Files {
         self.0.get(path).await?.ok_or_else(|| self.missing(path))
     }
 
+    /// Whether a file that is stored once is there. It is not read.
+    pub async fn has(&self, path: &str) -> Result<bool> {
+        self.0.has_one(path).await
+    }
+
     /// Writes a small file.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.0.put(path, bytes).await

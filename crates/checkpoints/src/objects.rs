@@ -201,6 +201,16 @@ impl Objects {
         }
     }
 
+    /// Whether an object is there, without regard to any copy.
+    pub async fn has_one(&self, path: &str) -> Result<bool> {
+        let head = self.request(path, |store, path| async move { store.head(&path).await });
+        match head.await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(self.unavailable("read", path, error)),
+        }
+    }
+
     /// Exactly these bytes of an object.
     pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         if let Some(parcel) = self.outbox.holding(path) {

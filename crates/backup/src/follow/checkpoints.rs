@@ -155,6 +155,8 @@ impl Copier<'_> {
             has_standing: true,
         });
         follower.totals.lock().checkpoints.add(document.len());
+        // An older copy of the backup would lack some of the files that count as held.
+        self.session.shown_reach().await?;
         follower.clearance().await;
         backup.files.create(&name.path(), document).await?;
         // A fence includes this point if it comes after here, and only then may others go.

@@ -68,8 +68,8 @@ struct Copier<'a> {
     /// Whether an operator may have accepted a loss since the cursor's count of those was read.
     has_new_timeline: bool,
     sent_at: Instant,
-    /// Each gives the cursor after its chunk, or `None` if another follower has taken its name.
-    under_way: FuturesOrdered<AbortOnDropHandle<Option<Cursor>>>,
+    /// Each gives its chunk's path and the cursor after it, or `None` if another follower has taken its name.
+    under_way: FuturesOrdered<AbortOnDropHandle<Option<(String, Cursor)>>>,
 }
 
 /// Copies epochs from the session's cursor on, for as long as its stretch lasts.
@@ -118,7 +118,7 @@ pub(super) async fn copy(
         tokio::select! {
             biased;
             Some(sent) = copier.under_way.next() => match sent? {
-                Some(cursor) => session.advance(cursor),
+                Some(written) => session.advance(written),
                 None => return Ok(Ending::Overtaken),
             },
             () = sleep_until(send_at), if may_send => copier.send(),
@@ -229,8 +229,8 @@ impl Copier<'_> {
     async fn flush(&mut self) -> Result<bool> {
         self.send();
         while let Some(sent) = self.under_way.next().await {
-            let Some(cursor) = sent? else { return Ok(false) };
-            self.session.advance(cursor);
+            let Some(written) = sent? else { return Ok(false) };
+            self.session.advance(written);
         }
         Ok(true)
     }
@@ -329,7 +329,7 @@ impl Copier<'_> {
         let sent = tokio::spawn(async move {
             let (path, bytes) = (chunk_path(chunk.head.stretch, chunk.head.first), chunk.encode());
             drop(chunk);
-            write(&follower, &path, bytes).await.then_some(after)
+            write(&follower, &path, bytes).await.then_some((path, after))
         });
         self.under_way.push_back(AbortOnDropHandle::new(sent));
     }

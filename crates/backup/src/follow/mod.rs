@@ -15,6 +15,7 @@ mod resume;
 mod settings;
 mod standing;
 mod totals;
+mod written;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -111,6 +112,8 @@ struct Session {
     start: Cursor,
     /// What is durable in the backup.
     reach: watch::Sender<Reach>,
+    /// The chunks that the location has [yet to show](written), after the last that it has shown.
+    unshown: Mutex<Vec<String>>,
     problem: Mutex<Option<String>>,
     /// Cancelled once the ledger's order log was seen to go on from the backup's end.
     confirmed: CancellationToken,
@@ -337,6 +340,7 @@ impl Session {
         let asked_ms = self.follower.now_ms();
         let is_current = |reach: &Reach| reach.point.is_some() && reach.current_to_ms >= asked_ms;
         self.reach.subscribe().wait_for(is_current).await?;
+        self.shown_reach().await?;
         _ = tokio::join!(self.note_reach(), self.report());
         Ok(())
     }
@@ -356,7 +360,9 @@ impl Session {
         }
     }
 
-    fn advance(&self, cursor: Cursor) {
+    /// Takes the path of a chunk that is written, as are all before it, and the cursor after it.
+    fn advance(&self, (path, cursor): (String, Cursor)) {
+        self.unshown.lock().push(path);
         self.reach.send_modify(|reach| {
             (reach.current_to_ms, reach.cursor) = (cursor.true_to_ms(), cursor)
         });
@@ -401,12 +407,11 @@ impl Session {
     }
 
     async fn note_reach(&self) -> Result<()> {
-        let reach = self.reach.borrow().clone();
-        self.follower.note_reach(self.stretch, &reach).await
+        self.follower.note_reach(self.stretch, &self.shown_reach().await?).await
     }
 
     async fn report(&self) -> Result<()> {
-        let (reach, problem) = (self.reach.borrow().clone(), self.problem.lock().clone());
+        let (reach, problem) = (self.shown_reach().await?, self.problem.lock().clone());
         let epoch = reach.cursor.epoch();
         if let Err(error) = self.follower.check_is_no_copy().await {
             if error.is::<Absent>() {

@@ -28,6 +28,7 @@ impl Follower {
             return self.begin_stretch(0, None).await;
         };
         let point = last.filter(|point| point.stretch == newest);
+        self.correct_noted_end(newest).await?;
         let mut reach = match self.backup.end_of(newest).await {
             Ok((reach, damage)) => {
                 damage.inspect(|damage| tracing::warn!("copying the last epochs again: {damage}"));
@@ -56,6 +57,7 @@ impl Follower {
             reach.is_disputed = true;
             self.note_reach(newest, &reach).await?;
         }
+        let last_chunk = self.path_of(newest, reach.cursor.epoch()).await?;
         let stretch = match self.backup.stretch(newest).await {
             Err(error) if error.is::<Damage>() => {
                 tracing::warn!("writing a file of the backup again: {error}");
@@ -66,7 +68,7 @@ impl Follower {
             }
             stretch => stretch?,
         };
-        self.session(stretch, reach).await
+        self.session(stretch, reach, last_chunk).await
     }
 
     /// `before` says why the stretch before it has ended, and where, if that is known.
@@ -93,11 +95,11 @@ impl Follower {
         let cause = before.map(|(cause, _)| cause);
         let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
         let reach = Reach::at(stretch.start.clone());
-        self.session(stretch, reach).await
+        self.session(stretch, reach, None).await
     }
 
     /// Whether the ledger's store lacks a report that it has had.
-    async fn is_forgotten(&self, reach: &Reach) -> Result<bool> {
+    pub(super) async fn is_forgotten(&self, reach: &Reach) -> Result<bool> {
         for path in self.backup.report_paths() {
             match self.store.files().find::<Report>(&path).await {
                 Err(error) if error.is_damage() => return Ok(false),
@@ -167,7 +169,12 @@ impl Follower {
         })
     }
 
-    async fn session(self: &Arc<Self>, stretch: Stretch, reach: Reach) -> Result<Arc<Session>> {
+    async fn session(
+        self: &Arc<Self>,
+        stretch: Stretch,
+        reach: Reach,
+        last_chunk: Option<String>,
+    ) -> Result<Arc<Session>> {
         let (url, epoch) = (self.backup.url(), reach.cursor.epoch());
         tracing::info!("following the ledger into {url}, after epoch {epoch}");
         self.clearance().await;
@@ -183,6 +190,7 @@ impl Follower {
             began_empty: reach.cursor == stretch.start && reach.point.is_none(),
             start: stretch.start,
             reach: tokio::sync::watch::Sender::new(reach),
+            unshown: Vec::from_iter(last_chunk).into(),
             problem: Default::default(),
             confirmed: Default::default(),
         }))

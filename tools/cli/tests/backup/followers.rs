@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use crate::site::{LEDGERLINE, Process, SMALL, Site, assert_holds, eventually, files_in};
+use crate::site::{LEDGERLINE, Process, SMALL, Site, assert_holds, eventually, files_in, json};
 use crate::traffic::Traffic;
 
 pub fn small_cluster() -> (Site, Traffic, String) {
@@ -154,6 +154,42 @@ fn a_backup_names_the_moments_that_the_ledger_dropped_meanwhile() {
         assert_eq!(export, traffic.serial_run(epoch));
     }
     assert_holds(&site.succeeds("backup verify --from backup"), "It lacks epochs ");
+}
+
+#[test]
+fn an_older_copy_that_is_mounted_under_a_running_follower_gets_no_hole() {
+    // A follower that had just checked the original notes its end in the copy.
+    for has_noted_the_end in [false, true] {
+        let (site, traffic) = (Site::new(), Traffic::new());
+        let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
+        let follower = site.follow("old", "backup");
+        site.await_epoch("backup", traffic.send(&url, 3));
+        follower.signal(Signal::STOP);
+        site.copy("backup", "older");
+        follower.signal(Signal::CONT);
+        let lacked = traffic.send(&url, 3);
+        eventually("the follower has reported that epoch", || {
+            let status = json(&traffic.get(&format!("{url}/v1/status")));
+            (status["backups"][0]["epoch"].as_u64() >= Some(lacked)).then_some(())
+        });
+
+        follower.signal(Signal::STOP);
+        if has_noted_the_end {
+            site.copy("backup/reach", "older");
+            site.copy("backup/copies/reach", "older/copies");
+        }
+        site.rename("backup", "original");
+        site.rename("older", "backup");
+        follower.signal(Signal::CONT);
+        let last = traffic.send(&url, 3);
+        site.await_epoch("backup", last);
+        follower.stop();
+        assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+        for epoch in [lacked, last] {
+            let exported = site.export(&format!("--from-backup backup --epoch {epoch}"));
+            assert_eq!(exported, traffic.serial_run(epoch));
+        }
+    }
 }
 
 #[test]

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use ledgerline_config::Config;
@@ -161,7 +162,10 @@ impl Site {
 
     /// All that a command prints, as an error if it fails.
     pub fn run(&self, words: &str) -> Result<String, String> {
-        let output = self.command(words).output().unwrap();
+        Site::outcome(self.command(words).output().unwrap())
+    }
+
+    fn outcome(output: Output) -> Result<String, String> {
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         assert!(!text.contains("no receipts to check") && !text.contains("panicked"), "{text}");
         if output.status.success() { Ok(text) } else { Err(text) }
@@ -172,9 +176,19 @@ impl Site {
         self.run(words).unwrap_or_else(|error| panic!("`{words}` failed:\n{error}"))
     }
 
+    /// A command that is not refused may serve for ever, so this kills it after a while, and fails.
     #[track_caller]
     pub fn refuses(&self, words: &str, reason: &str) -> String {
-        let text = self.run(words).expect_err(words);
+        let mut command = self.command(words);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let child = command.spawn().unwrap();
+        let (pid, (ended, end)) = (Pid::from_child(&child), mpsc::channel());
+        std::thread::spawn(move || ended.send(child.wait_with_output().unwrap()));
+        let Ok(output) = end.recv_timeout(PATIENCE) else {
+            _ = kill_process(pid, Signal::KILL);
+            panic!("`{words}` was not refused, and ran for {PATIENCE:?}");
+        };
+        let text = Site::outcome(output).expect_err(words);
         assert_holds(&text, reason);
         text
     }

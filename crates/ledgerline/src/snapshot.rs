@@ -20,7 +20,7 @@ use ledgerline_runtime::log::order::last_whole_epoch;
 use ledgerline_runtime::replay::until_ended;
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
-pub use ledgerline_tables::{CsvStream, Format, Snapshot, scan_starting_table};
+pub use ledgerline_tables::{CsvStream, Format, Selection, Snapshot, scan_starting_table};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -43,10 +43,10 @@ pub async fn export(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_up_to_date(&application, config, false).await?;
-    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection).await
 }
 
 /// As [`export`], but a replay goes on without Kafka even if the log servers have restarted. Should
@@ -55,10 +55,10 @@ pub async fn export_accepting_missing_results(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_up_to_date(&application, config, true).await?;
-    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection).await
 }
 
 /// As [`export`], for a ledger that is meant to run on. It fails if no node runs.
@@ -66,10 +66,10 @@ pub async fn export_running(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let checkpoint_store = open_after_checkpoint(&application, config).await?;
-    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection).await
 }
 
 /// As [`export`], but of the newest checkpoint that exists, which needs nothing but the checkpoint
@@ -78,10 +78,10 @@ pub async fn export_accepting_missing_events(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
-    write(application, (checkpoint_store, Some(&config.checkpoints)), out, format).await
+    write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection).await
 }
 
 /// As [`export_accepting_missing_events`]. But if the ledger is halted because its order log has lost
@@ -92,11 +92,11 @@ pub async fn export_what_is_left(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
     if !checkpoint_store.is_halted_for_order_log().await? {
-        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, format)
+        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection)
             .await;
     }
     let salvage = async {
@@ -121,10 +121,10 @@ pub async fn export_what_is_left(
         None
     });
     let Some((copy, location, folder)) = salvaged else {
-        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, format)
+        return write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection)
             .await;
     };
-    let snapshot = write(application, (copy, Some(&location)), out, format).await?;
+    let snapshot = write(application, (copy, Some(&location)), out, selection).await?;
     let kept = folder.keep();
     for entry in std::fs::read_dir(out)?.flatten() {
         let name = entry.file_name();
@@ -285,12 +285,14 @@ pub(crate) async fn write(
     application: Arc<Application>,
     (store, location): (CheckpointStore, Option<&CheckpointsConfig>),
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
     let address = location.map(|location| tables::StoreAddress::all_of(location, out));
     let address = address.transpose()?.unwrap_or_default();
     let out = out.to_owned();
-    let export = move || tables::export_newest_of(&application, (&store, &address), &out, format);
+    let selection = selection.into();
+    let export =
+        move || tables::export_newest_of(&application, (&store, &address), &out, selection);
     tokio::task::spawn_blocking(export).await?
 }
 

@@ -20,8 +20,8 @@ use super::parquet_columns::{RowGroup, TooWide};
 use super::parquet_writer::ParquetFile;
 use super::snapshot::checksum_of;
 use super::{
-    Draft, Format, MAX_RESTARTS, Origin, Snapshot, StoreAddress, csv, is_missing, progress_bar,
-    source_positions, workers,
+    Draft, Format, MAX_RESTARTS, Origin, Selection, Snapshot, StoreAddress, csv, is_missing,
+    progress_bar, source_positions, workers,
 };
 
 /// Exports the newest complete checkpoint into the folder `out`. An earlier export of the same
@@ -31,9 +31,9 @@ pub fn export_newest(
     application: &Arc<Application>,
     checkpoint_store: &CheckpointStore,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
-    export_newest_of(application, (checkpoint_store, &[]), out, format)
+    export_newest_of(application, (checkpoint_store, &[]), out, selection)
 }
 
 /// As [`export_newest`], and notes the store's `address`, so that a new ledger can continue from there.
@@ -41,13 +41,15 @@ pub fn export_newest_of(
     application: &Arc<Application>,
     (checkpoint_store, address): (&CheckpointStore, &[StoreAddress]),
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
+    let selection = selection.into();
     // With the folder locked first, a slow export cannot replace a newer one.
     let (draft, mut restarts) = (Draft::begin(out)?, 0);
     loop {
         let manifest = block_on(checkpoint_store.newest_manifest())?;
-        match write(application, (checkpoint_store, address), &manifest, (out, &draft), format) {
+        match write(application, (checkpoint_store, address), &manifest, (out, &draft), &selection)
+        {
             Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
             written => return finish(draft, written),
         }
@@ -61,10 +63,11 @@ pub fn export(
     checkpoint_store: &CheckpointStore,
     manifest: &Manifest,
     out: &Path,
-    format: Format,
+    selection: impl Into<Selection>,
 ) -> Result<Snapshot> {
+    let selection = selection.into();
     let draft = Draft::begin(out)?;
-    let written = write(application, (checkpoint_store, &[]), manifest, (out, &draft), format);
+    let written = write(application, (checkpoint_store, &[]), manifest, (out, &draft), &selection);
     finish(draft, written)
 }
 
@@ -91,7 +94,7 @@ fn write(
     (checkpoint_store, address): (&CheckpointStore, &[StoreAddress]),
     manifest: &Manifest,
     (out, draft): (&Path, &Draft),
-    format: Format,
+    selection: &Selection,
 ) -> Result<Written> {
     let identity = block_on(checkpoint_store.identity_in(manifest.configuration))?;
     let application = identity.version_in(application)?;
@@ -101,22 +104,29 @@ fn write(
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
         checkpoint_store.url(),
     );
-    let plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
+    if let Err(reason) = selection.check(application) {
+        return Ok(Written::Refused(reason));
+    }
+    let format = selection.format;
+    let (wanted, left_out): (Vec<_>, Vec<_>) =
+        application.primary_tables().partition(|table| selection.includes(table.name()));
+    let left_out = Vec::from_iter(left_out.iter().map(|table| table.name().to_owned()));
+    // A table that starts at the checkpoint itself has nothing to read.
+    let start_of = |id| wanted.iter().all(|table| table.id() != id).then_some(manifest.epoch());
+    let plan = block_on(checkpoint_store.plan_by_table(0..SLOTS, start_of, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     let origin = Origin::of(&identity, &manifest.checkpoint, address);
-    let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
-        Ok(replaced) => replaced,
-        Err(reason) => {
-            block_on(plan.finish());
-            return Ok(Written::Refused(reason.context(unwritable(out))));
-        }
-    };
-    let is_exported =
-        |piece: &&Piece| application.primary_tables().any(|it| it.id() == piece.table);
-    let exported = plan.pieces.iter().filter(is_exported);
-    let progress = progress_bar(exported.map(|piece| piece.bytes).sum());
+    let replaced =
+        match earlier_export(application, out, (&origin.ledger, manifest.epoch()), &left_out) {
+            Ok(replaced) => replaced,
+            Err(reason) => {
+                block_on(plan.finish());
+                return Ok(Written::Refused(reason.context(unwritable(out))));
+            }
+        };
+    let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
     let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());
-    for table in application.primary_tables() {
+    for table in wanted {
         progress.set_message(format!("exporting {}", table.name()));
         let path = format.path(&draft.dir(), table.name());
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
@@ -139,7 +149,8 @@ fn write(
     let sources = source_positions(application, &identity, &manifest.checkpoint);
     let application = application.name().to_owned();
     let (epoch, origin) = (manifest.epoch(), Some(origin));
-    let snapshot = Snapshot { epoch, application, format, rows, checksums, sources, origin };
+    let snapshot =
+        Snapshot { epoch, application, format, rows, checksums, sources, left_out, origin };
     snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
     Ok(Written::Whole(snapshot.into(), replaced))
 }

@@ -124,6 +124,13 @@ fn has_recipe(application: &Application, folder: &Path) -> bool {
 /// Refuses an export that is unfinished or lacks a file, and notes what each file must hold.
 fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
     let snapshot = Snapshot::of_folder(folder)?;
+    let left_out = snapshot.as_ref().map_or(&[][..], |export| &export.left_out);
+    ensure!(
+        left_out.is_empty(),
+        "{} holds an export that lacks {}; export again, without --tables",
+        folder.display(),
+        left_out.join(", ")
+    );
     let folder::Listing { tables, nested_stray } = folder::list(application, folder)?;
     let mut files = Vec::from_iter(tables.into_iter().map(TableFile::new));
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));

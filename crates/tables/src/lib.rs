@@ -18,6 +18,7 @@ mod parquet_columns;
 mod parquet_writer;
 mod read;
 mod scratch;
+mod selection;
 mod snapshot;
 mod sort;
 mod spill;
@@ -41,6 +42,7 @@ pub use self::import::{are_tables_gone, digest_of_tables, import, scan_starting_
 pub use self::index::{indexer, try_index};
 pub use self::origin::{Origin, StoreAddress};
 pub use self::out_folder::commit_generated;
+pub use self::selection::Selection;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 
 /// How often an export or a copy, or one of its pieces, starts again after files were collected.

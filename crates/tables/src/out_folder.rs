@@ -17,11 +17,12 @@ const GENERATED_FILE: &str = ".ledgerline-generated";
 const WAY_OUT: &str = "name another folder, or move those files away";
 
 /// The files in `out` that an export of this ledger and epoch replaces. It fails if the folder has
-/// any other tables, with which the export would not load.
+/// any other tables, with which the export would not load, or one that the export has `left_out`.
 pub(super) fn earlier_export(
     application: &Application,
     out: &Path,
     (ledger, epoch): (&str, Epoch),
+    left_out: &[String],
 ) -> Result<Vec<String>> {
     let mut own = Vec::new();
     if let Some(Snapshot { epoch: earlier, format, checksums, origin, .. }) = read(out)? {
@@ -34,6 +35,9 @@ pub(super) fn earlier_export(
             "it holds an export of epoch {earlier}, but the checkpoint store goes only to epoch \
              {epoch}, as if it had been put back from a backup; {WAY_OUT}"
         );
+        if let Some(table) = left_out.iter().find(|&table| checksums.contains_key(table)) {
+            bail!("it holds an export with the table `{table}`, which this one lacks; {WAY_OUT}");
+        }
         // A table that was edited on purpose has no checksum.
         own.extend(checksums.keys().map(|table| format.file_name(table)));
         own.extend([SNAPSHOT_FILE, NOTICE_FILE].map(String::from));

@@ -41,6 +41,9 @@ pub struct Snapshot {
     /// Empty if the ledger has no Kafka.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sources: SourcePositions,
+    /// The application's tables that it lacks, because others were selected.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
     /// The ledger that it is from. An export in the older format does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,

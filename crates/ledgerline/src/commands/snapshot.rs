@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::from_backup::FromBackup;
 use crate::Application;
-use crate::snapshot::{self, Format, MAY_LACK_EVENTS};
+use crate::snapshot::{self, Format, MAY_LACK_EVENTS, Selection};
 
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -36,6 +36,9 @@ pub enum Snapshot {
         /// The form of the table files.
         #[arg(long, value_enum, default_value_t)]
         format: Format,
+        /// Exports only these tables. Such an export cannot be loaded with --tables-only.
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "out")]
+        tables: Vec<String>,
         /// Needs nothing but the checkpoint store. If the ledger has ever run, this is refused
         /// without --accept-missing-events.
         #[arg(long, conflicts_with = "from_backup")]
@@ -63,11 +66,13 @@ impl Snapshot {
             backup,
             out,
             format,
+            tables,
             last_checkpoint,
             accept_missing_events,
             is_final,
             accept_missing_results,
         } = self;
+        let selection = Selection { format, tables };
         let config = config.as_deref().map(Config::load).transpose()?;
         let backup = backup.resolve(config.as_ref().map(|config| &config.checkpoints))?;
         if let Some(((location, moment), out)) = backup.zip(out.as_deref()) {
@@ -81,7 +86,9 @@ impl Snapshot {
             let snapshot = loop {
                 restore.replay(&tuning, None).await?;
                 let store = restore.store().clone();
-                match snapshot::write(application.clone(), (store, None), out, format).await {
+                match snapshot::write(application.clone(), (store, None), out, selection.clone())
+                    .await
+                {
                     Ok(snapshot) => break snapshot,
                     Err(error) => restore.fall_back(error).await?,
                 }
@@ -92,6 +99,8 @@ impl Snapshot {
         }
         let config = config.context("pass --config")?;
         if is_final {
+            let (_, identity) = snapshot::open(&application, &config).await?;
+            selection.check(identity.version_in(&application)?)?;
             snapshot::end_ledger(&application, &config, accept_missing_results).await?;
             println!("The ledger has ended.");
         }
@@ -105,13 +114,14 @@ impl Snapshot {
             );
         }
         let snapshot = if last_checkpoint {
-            snapshot::export_accepting_missing_events(application, &config, &out, format).await?
+            snapshot::export_accepting_missing_events(application, &config, &out, selection).await?
         } else if accept_missing_events {
-            snapshot::export_what_is_left(application, &config, &out, format).await?
+            snapshot::export_what_is_left(application, &config, &out, selection).await?
         } else if accept_missing_results {
-            snapshot::export_accepting_missing_results(application, &config, &out, format).await?
+            snapshot::export_accepting_missing_results(application, &config, &out, selection)
+                .await?
         } else {
-            snapshot::export(application, &config, &out, format).await?
+            snapshot::export(application, &config, &out, selection).await?
         };
         report(&snapshot, &out);
         Ok(())

@@ -157,6 +157,34 @@ fn the_conformance_tables_come_back_as_they_went_in() {
 }
 
 #[test]
+fn an_export_of_some_tables_has_only_those_and_passes_for_no_whole_one() {
+    let vectors =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/final");
+    let application = Arc::new(tallyway::application());
+    let ((_store, checkpoint_store), out) =
+        (start(&application, &vectors).unwrap(), tempdir().unwrap());
+    let export = |names: &[&str]| {
+        let tables = names.iter().map(|&name| name.into()).collect();
+        let selection = tables::Selection { format: Format::Csv, tables };
+        tables::export_newest(&application, &checkpoint_store, out.path(), selection)
+            .map_err(|error| format!("{error:#}"))
+    };
+    assert!(export(&["wallets", "wallet"]).unwrap_err().contains("has no table `wallet`"));
+
+    let snapshot = export(&["wallets", "limits"]).unwrap();
+    assert!(snapshot.rows.keys().eq(["limits", "wallets"]));
+    assert_eq!(lines(out.path().join("wallets.csv")), lines(vectors.join("wallets.csv")));
+    assert!(!out.path().join("entries.csv").exists());
+    let refusal = start(&application, out.path()).err().unwrap();
+    assert!(refusal.contains("export again, without --tables"), "{refusal}");
+
+    assert!(export(&["wallets"]).unwrap_err().contains("`limits`, which this one lacks"));
+    assert_eq!(Snapshot::of_folder(out.path()).unwrap(), Some(snapshot));
+    assert!(export(&[]).unwrap().left_out.is_empty());
+    start(&application, out.path()).unwrap();
+}
+
+#[test]
 fn nulls_empty_text_and_extreme_numbers_survive_both_formats() {
     let rows = "18446744073709551615,,,,false\n0,é,\"\",-9223372036854775808,true\n\
                 1,\"a,\"\"b\"\"\r\",x,9223372036854775807,false\n";

@@ -15,22 +15,18 @@ pub(super) const RERUNS: [&str; 2] = ["answers/reruns.json", "answers/reruns-cop
 pub(super) const PUBLISHED_ENDS: [&str; 2] =
     ["answers/published.json", "answers/published-copy.json"];
 /// A name that is further ahead of the clock than this follows one that a wrong clock gave.
-const LONGEST_NAMING_S: u32 = 3;
+const LONGEST_NAMING_S: u32 = 4;
 
 /// Adds a history that begins after `epoch`. It returns once the second that names it is over, so
 /// that no later command can give the same name.
-///
-/// Restores of one backup may run at the same time. So one that `takes_over` names its history after
-/// an even second, and a copy after an odd one.
 pub(super) async fn with_next_history(
     mut histories: Histories,
     epoch: Epoch,
     takes_over: Option<bool>,
 ) -> Histories {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let is_odd = now.as_secs() % 2 == 1;
-    let second = now.as_secs() + u64::from(takes_over == Some(is_odd));
-    let ahead_s = histories.begin_after(epoch, second).min(LONGEST_NAMING_S);
+    let second = now.as_secs();
+    let ahead_s = histories.begin_after(epoch, second, takes_over).min(LONGEST_NAMING_S);
     tokio::time::sleep(Duration::from_secs(second + u64::from(ahead_s) + 1) - now).await;
     histories
 }

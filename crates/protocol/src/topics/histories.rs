@@ -111,11 +111,14 @@ impl Histories {
 
     /// Begins one after `epoch`, at a time in seconds since 1970. Returns by how many seconds its name
     /// is ahead of that time. Its offsets go on without a gap, unless it [leaps](Self::leap).
-    pub fn begin_after(&mut self, epoch: Epoch, unix_s: u64) -> u32 {
+    ///
+    /// Restores of one backup may run at the same time. So one that `takes_over` gets an even name, and
+    /// a copy an odd one.
+    pub fn begin_after(&mut self, epoch: Epoch, unix_s: u64, takes_over: Option<bool>) -> u32 {
         let now = u32::try_from(unix_s.saturating_sub(NAMES_SINCE_UNIX_S)).ok();
         let now = now.filter(|now| *now <= LAST_TIMED_NAME).unwrap_or(0);
         let mut name = now.max(self.current + 1).max(FIRST_NAME);
-        while !ProducerId::are_apart(self.current, name) {
+        while !ProducerId::are_apart(self.current, name) || takes_over == Some(name % 2 == 1) {
             name += 1;
         }
         self.current = name;
@@ -145,7 +148,7 @@ mod tests {
     const NOW_S: u64 = 1_800_000_000;
 
     fn begun(mut histories: Histories, unix_s: u64) -> Histories {
-        histories.begin_after(Epoch(5), unix_s);
+        histories.begin_after(Epoch(5), unix_s, None);
         histories
     }
 
@@ -197,6 +200,18 @@ mod tests {
         assert!(past.current < first.current && first.current < second.current);
         assert!(second.includes(0) && second.includes(past.current));
         assert!(!second.includes(first.current) && !first.includes(second.current));
+    }
+
+    #[test]
+    fn a_takeover_and_a_copy_never_share_a_name_and_run_little_ahead_of_the_clock() {
+        for unix_s in NOW_S..NOW_S + 10_000 {
+            for takes_over in [true, false] {
+                let mut histories = Histories::default();
+                let ahead_s = histories.begin_after(Epoch(5), unix_s, Some(takes_over));
+                assert_eq!(histories.current.is_multiple_of(2), takes_over, "at {unix_s}");
+                assert!(ahead_s <= 3, "{ahead_s} s ahead at {unix_s}");
+            }
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::Identity;
@@ -259,6 +259,7 @@ impl<'a> Reconfiguration<'a> {
         self.prepare(next, &mut progress).await?;
         if self.checkpoint_store.verdict(proposal.configuration()).await?.is_none() {
             self.check_builds(proposal).await?;
+            self.check_that_the_time_is_kept(next).await?;
         }
         ensure!(
             self.checkpoint_store.decide(proposal.configuration(), Verdict::Approved).await?
@@ -283,6 +284,26 @@ impl<'a> Reconfiguration<'a> {
             }
             progress(&waits);
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// New nodes that meet no old one believe the clocks, and so would fire the timers that are held back.
+    async fn check_that_the_time_is_kept(&self, next: &Identity) -> Result<()> {
+        let (mut doubt, mut is_kept) = (None, false);
+        for (name, status) in self.survey(&self.running).await {
+            let Ok(status) = status else { continue };
+            is_kept |= next.configuration.id_of(&name).is_some();
+            let mut alerts = status.alerts.into_iter();
+            doubt =
+                doubt.or(alerts.find(|it| ["time_held_back", "timers_held"].contains(&&*it.kind)));
+        }
+        match doubt.filter(|_| !is_kept) {
+            None => Ok(()),
+            Some(alert) => bail!(
+                "this change keeps none of the nodes that know the time, and {}. The ledger stays as \
+                 it was; run this command again afterwards",
+                alert.message
+            ),
         }
     }
 

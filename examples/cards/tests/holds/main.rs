@@ -212,6 +212,41 @@ fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick
 }
 
 #[test]
+fn the_last_node_that_knows_the_time_is_not_replaced_while_the_clocks_are_wrong() {
+    let site = Site::new();
+    let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
+    let mut servers = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
+    for n in 0..3 {
+        servers += &format!("[[log_servers]]\nname = 'log{n}'\ndir = 'log{n}'\n");
+        servers += &format!("address = '{}'\nhttp = '{}'\n", at(4 + n), at(7 + n));
+    }
+    for (n, name) in [(0, "old"), (1, "new")] {
+        let node = format!("[[nodes]]\nname = '{name}'\ndir = '{name}'\nshard = 0\n");
+        let addresses = format!("http = '{}'\nmesh = '{}'\n", at(n), at(2 + n));
+        fs::write(site.path(&format!("{name}.toml")), servers.clone() + &node + &addresses)
+            .unwrap();
+    }
+    site.succeeds("init --config old.toml --from tables");
+    let _log_servers = [0, 1, 2]
+        .map(|n| site.start(&format!("log-server --name log{n} --config old.toml"), "clock"));
+    let _old = site.start("node --name old --config old.toml", "clock");
+    let old = site.node(&at(0));
+    old.authorise(0, HOUR_S);
+    site.set_ahead("clock", DAY);
+    old.expect_alert("time_held_back", true);
+
+    let _new = site.start("node --name new --config new.toml", "clock");
+    let refusal = site.refuses("layout apply --config new.toml");
+    assert!(refusal.contains("keeps none of the nodes"), "{refusal}");
+    site.set_ahead("clock", Duration::ZERO);
+    old.expect_alert("time_held_back", false);
+    site.succeeds("layout apply --config new.toml");
+    let new = site.node(&at(1));
+    new.expect_expiry(1, new.authorise(1, 1));
+    assert!(new.holds(0));
+}
+
+#[test]
 fn every_hold_is_paid_or_given_back_once_while_a_cluster_is_resized() {
     let site = Site::new();
     let shape = format!("--shards 2 --replicas 1 --brokers 0 --port-base {}", site.ports.base());

@@ -95,6 +95,14 @@ impl Site {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
+    /// Returns what it said.
+    #[track_caller]
+    pub fn refuses(&self, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        assert!(!output.status.success(), "`{arguments}` succeeded");
+        String::from_utf8_lossy(&output.stderr).into()
+    }
+
     pub fn start(&self, arguments: &str, clock: &str) -> Process {
         let mut command = self.command(arguments);
         command.env("LD_PRELOAD", self.path("shim.so")).env("CLOCK_FILE", self.path(clock));

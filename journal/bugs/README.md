@@ -291,6 +291,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lagging registry rejected valid events](lagging-registry.md)
 - [A registry's denial, or a batch's size, rejected valid events](a-denial-rejects-valid-events.md)
 - [A node without a count spread wrong clocks](a-node-without-a-count-spreads-wrong-clocks.md)
+- [Replacing every node forgot the time](replacing-every-node-forgets-the-time.md)
+- [A takeover and a copy could share a history's name](a-takeover-and-a-copy-shared-a-name.md)
+- [A resize fired timers twice](a-resize-fired-timers-twice.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
 - [An older copy of a backup got a hole, if it was mounted under a running follower](an-older-copy-of-a-backup-got-a-hole.md)
 - [A late follower took another history for a gap](late-follower-takes-another-history.md)

@@ -1,4 +1,4 @@
-//! Dealing the source partitions and the idempotency keys out to other lanes.
+//! Dealing the source partitions, the idempotency keys and the timers out to other lanes.
 //!
 //! It happens in the checkpoint that ends a configuration, so no replica ever knows two deals. Lanes
 //! learn of that end too late to stop there. What they have logged beyond it has not run, and no
@@ -106,7 +106,7 @@ impl Layout {
         self.keep_outputs_of(running);
         self.schemas.clone_from(&running.schemas);
         if self.shards == running.shards {
-            self.halves_shards = running.halves_shards;
+            (self.halves_shards, self.deals_timers) = (running.halves_shards, running.deals_timers);
         }
         let moved = if self.lanes == running.lanes { running.moved.clone() } else { Vec::new() };
         Layout { retired_lanes: running.lanes_ever().saturating_sub(self.lanes), moved, ..self }
@@ -145,8 +145,9 @@ impl Layout {
         of_shard.into_values().max().unwrap_or(0)
     }
 
-    /// Whether every partition and key has the same lane in both.
-    fn deals_as(&self, other: &Layout) -> bool {
-        (self.lanes, &self.moved) == (other.lanes, &other.moved)
+    /// Whether every partition, key and timer keeps the lane that it had `before`.
+    fn deals_as(&self, before: &Layout) -> bool {
+        let moves_timers = self.deals_timers && self.shards != before.shards;
+        (self.lanes, &self.moved) == (before.lanes, &before.moved) && !moves_timers
     }
 }

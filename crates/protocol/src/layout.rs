@@ -50,6 +50,10 @@ pub struct Layout {
     /// stored without it gets it only with another number of shards.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub halves_shards: bool,
+    /// Whether its number of shards has given timers to other lanes, which makes a new [deal](crate::dealing).
+    /// A layout that was stored without it made none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deals_timers: bool,
     /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
     #[serde(skip)]
     pub limits: Limits,
@@ -71,6 +75,7 @@ impl Default for Layout {
             events_per_executor: 1500,
             relay_above_shards: 48,
             halves_shards: false,
+            deals_timers: false,
             limits: Limits::default(),
         }
     }
@@ -87,8 +92,17 @@ impl Layout {
             first as u16
         });
         let (first_lanes, halves_shards) = (first_lanes.collect(), (4..8).contains(&shards));
-        Layout { shards, replicas, lanes, first_lanes, halves_shards, ..Layout::default() }
-            .with_outputs_of(application)
+        let deals_timers = application.has_timers();
+        Layout {
+            shards,
+            replicas,
+            lanes,
+            first_lanes,
+            halves_shards,
+            deals_timers,
+            ..Layout::default()
+        }
+        .with_outputs_of(application)
     }
 
     /// Every shard, in order.

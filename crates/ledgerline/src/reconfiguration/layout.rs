@@ -114,6 +114,7 @@ pub(crate) async fn apply_change(
     if let Some(pending) = pending {
         // The release that made the proposal chose this, and not the operator.
         next.layout.halves_shards = pending.identity.layout.halves_shards;
+        next.layout.deals_timers = pending.identity.layout.deals_timers;
         if balances {
             // A command that is repeated would measure other numbers than its proposal has.
             next.layout.moved.clone_from(&pending.identity.layout.moved);

@@ -87,6 +87,7 @@ fn joined(nodes: Layout, topics: &Layout) -> Layout {
         events_per_executor: nodes.events_per_executor,
         relay_above_shards: nodes.relay_above_shards,
         halves_shards: nodes.halves_shards,
+        deals_timers: nodes.deals_timers,
         limits: nodes.limits,
         outputs: topics.outputs.clone(),
         routes: topics.routes.clone(),

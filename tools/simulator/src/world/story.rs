@@ -187,13 +187,7 @@ impl World<'_> {
         };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
-        // A shard's timers may move to another lane while their firings are in the first.
-        let fires_twice = outcomes.0.contains_key("second firings");
-        check!(
-            !fires_twice || self.configurations.len() > 1,
-            Conduct,
-            "a firing was ordered twice"
-        );
+        check!(!outcomes.0.contains_key("second firings"), Conduct, "a firing was ordered twice");
         self.coverage.add(&outcomes);
         Ok(())
     }

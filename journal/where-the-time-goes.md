@@ -1,0 +1,54 @@
+# Where the time goes
+
+**The question.** At full size, are the machines busy, waiting for each other, or held up by a few of them? One machine cannot say: 12 shards of two
+replicas need 192 cores, and it has no round trips. The smallest cluster that answers it is the one that the target names: 24 nodes of 8 cores in three zones.
+
+## The method
+
+Tallyway's standard load ran over native topics, with 40 million wallets, 12 lanes, three log servers, three load generators and two S3 servers. The AMD EPYC VMs were
+taken as they came, 2 ms apart, and their traffic went through tunnels that use their own cores. The ledger was new, so **400 GB is not covered.**
+`scripts/machines.sh` ran it, and `scripts/machines/timetable.py` made the tables from every node's trace of every epoch, and from `/proc`.
+
+A node's times count from when it learned of the epoch, since the machines' clocks agree only within tens of ms. "In the kernel" is nearly all sending and waking, as nodes write under 6 MB/s.
+
+**The limit.** For the rate: the prototype takes 2.3 µs an event on eight shards, so two replicas on 192 cores could run 40 million events/s. But half of all events pass one thread, at 73 ns,
+which allows **25 million.** For one event: the client's round trip, the log's, and one between shards take 2 ms each, and a sync under 1. That is **7 ms.**
+
+## The planner, at b4b83b40
+
+One run of each, in turn on one ledger. `verify` passed on all 112 million events, and read one entry in 20. No rate was held, and `bench` said each time that its generators were behind.
+
+| offered | finished | beside the limit | p50 / p99, ms | beside the limit |
+| --- | --- | --- | --- | --- |
+| 600,000/s for 35 s | 602,000/s | | 207 / 766 | 30 times |
+| 1,500,000/s for 30 s | 929,000/s; 1,377,000 in the 15 s traced | a 27th; an 18th | 9,634 / 28,574 | |
+| 2,400,000/s, cut short after 10 s | 1,220,000/s | a 20th | 9,830 / 19,137 | |
+
+When each stage had ended, in ms, as medians over the epochs:
+
+| stage | at 600,000/s: half of the nodes | 90% | the last | the last, in the slowest 1% | at 1,500,000/s: half | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| logged | 17 | 31 | 45 | 182 | 37 | 56 | 75 |
+| declared | 20 | 37 | 54 | 214 | 52 | 75 | 100 |
+| planned | 61 | 72 | 85 | 285 | 168 | 179 | 200 |
+| lent | 79 | 93 | 113 | 387 | 330 | 355 | 1,962 |
+| borrowed | 94 | 106 | 116 | 372 | 375 | 391 | 2,070 |
+| returned | 112 | 123 | 144 | 421 | 431 | 457 | 2,109 |
+| answered | 125 | 143 | 161 | 496 | 472 | 515 | 1,981 |
+
+What the machines did. Epochs overlap, so these are shares of the whole time, and not only of that up to the 90%.
+
+| | computing | in the kernel | on disk | stolen by the host | idle | MB/s sent, each |
+| --- | --- | --- | --- | --- | --- | --- |
+| nodes, at 600,000/s | 8% | 15% | 0% | 23% | 54% | 39 |
+| nodes, at 1,500,000/s | 10% | 14% | 0% | 28% | 48% | 58 |
+| log servers, at 600,000/s | 6% | 19% | 5% | 28% | 43% | 83 |
+| log servers, at 1,500,000/s | 6% | 19% | 3% | 30% | 41% | 167 |
+
+- **What they waited for.** At 600,000/s, 80% of the time in epochs' longest waits was for another shard's payload, 12% for a batch and 6% for a receipt. At 1,500,000/s half was for a node's own jobs, and 45% for a payload.
+- **Where the CPU went.** At 600,000/s both replicas together took 33.6 µs an event: the mesh and the log's client 10.9, jobs 9.3, the engine's thread 7.6, and keeping memory 2.9. The log servers took 5.7.
+- **Why the last were last.** They had slower machines. The three that were last in half of the epochs lost 45 to 58% of their time to their hosts, against 23% for all, and computed no more than the others.
+  At 1,500,000/s two such nodes fell 1.5 s behind, and their siblings answered.
+
+**So the machines mostly wait, and the way in which they coordinate must change.** They compute for a tenth of the time, even when the ledger is overloaded. Each step waits for the slowest
+of 12 shards, and the plan alone takes a third of an epoch. That is the case for [the hub](hub-design.md). It also shows that on a cluster, an epoch's messages cost more than its events do.

@@ -86,6 +86,7 @@ nav:
           - reference/settings.md
           - reference/http.md
           - reference/kafka-protocol.md
+          - reference/proxy.md
           - reference/tallyway.md
       - Data:
           - reference/results.md

@@ -12,6 +12,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka.
 - [hub-design](hub-design.md): the rules and interfaces of the next data path, in which private events run in their lane and the rest on a hub.
 - [results](results.md): storing results compact, what a receipt sums, and compressing nothing twice.
+- [where-the-time-goes](where-the-time-goes.md): each stage on 24 machines, beside the limit, and what the machines waited for.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
@@ -47,6 +48,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 ## The network between nodes
 
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
+- [proxy](proxy.md): clients with default settings leave a silent node, as a process beside them moves their connections.
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.

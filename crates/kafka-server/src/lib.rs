@@ -9,9 +9,10 @@
 //! | [`Cluster`] | a ledger's nodes and topics, as one node sees them |
 //! | [`Broker`] | what one node's connections share: memory, tokens and its consumer groups |
 //! | [`Connection`] | one client's requests in, and its responses out, in order |
-//! | [`serve`] | the only part with sockets: a tokio shell around those |
+//! | [`serve`] | a tokio shell around those |
+//! | [`proxy()`] | a process beside the clients, which moves their connections away from a silent node |
 //!
-//! Everything but [`serve`] has no socket, thread, clock or randomness of its own, and runs under
+//! Everything but the last two has no socket, thread, clock or randomness of its own, and runs under
 //! any executor.
 //!
 //! Three rules keep clients from losing or doubling records. Overload delays answers and stops the
@@ -31,6 +32,7 @@ mod memory;
 mod metadata;
 mod offsets;
 mod produce;
+mod proxy;
 mod wire;
 
 pub use access::Gatekeeper;
@@ -40,4 +42,5 @@ pub use connection::Connection;
 pub use ledger::{Clock, Ledger, ProducedBatch, Reply, Unavailable};
 pub use listener::{TokioClock, serve};
 pub use memory::Room;
+pub use proxy::{ProxySettings, TokenSource, proxy};
 pub use wire::{Close, Response};

@@ -8,7 +8,7 @@
 //! A connection from before a pause of the process is closed, and its requests are not taken.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -109,37 +109,47 @@ pub async fn serve(
         pauses: Pauses::new(LONGEST_PAUSE),
         closing: closing.clone(),
     });
-    let accept = async {
+    let accepting = async {
         let (mut strangers, mut pauses) = (Strangers::for_crowds(seats), 0);
         loop {
-            let accepted = timeout(HEARTBEAT, listener.accept()).await;
-            let count = port.pauses.count();
-            if count > pauses {
-                let failure =
-                    std::iter::repeat_with(|| accept_waiting(&listener)).find_map(Result::err);
-                // A backlog that could not be emptied still holds connections from before the pause.
-                if failure.is_some_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-                    pauses = count;
-                } else {
-                    sleep(ACCEPT_RETRY).await;
-                }
-                continue;
-            }
-            let Ok(accepted) = accepted else { continue };
-            match accepted {
-                Ok((socket, from)) => {
-                    let greeting = greet(port.clone(), socket, from.ip(), pauses);
-                    let greeting = timeout(STRANGER_PATIENCE, greeting);
-                    strangers.seat(from.ip(), || tokio::spawn(greeting).abort_handle()).await;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "could not accept a Kafka client's connection");
-                    sleep(ACCEPT_RETRY).await;
-                }
-            }
+            let (socket, from) = accept(&listener, &port.pauses, &mut pauses).await;
+            let greeting =
+                timeout(STRANGER_PATIENCE, greet(port.clone(), socket, from.ip(), pauses));
+            strangers.seat(from.ip(), || tokio::spawn(greeting).abort_handle()).await;
         }
     };
-    closing.run_until_cancelled(async { tokio::join!(accept, broker.run()) }).await;
+    closing.run_until_cancelled(async { tokio::join!(accepting, broker.run()) }).await;
+}
+
+/// The next connection that has not waited through a pause of the process. `known` is kept at the count of
+/// those pauses.
+pub(crate) async fn accept(
+    listener: &TcpListener,
+    pauses: &Pauses,
+    known: &mut u64,
+) -> (TcpStream, SocketAddr) {
+    loop {
+        let accepted = timeout(HEARTBEAT, listener.accept()).await;
+        let count = pauses.count();
+        if count > *known {
+            let failure = std::iter::repeat_with(|| accept_waiting(listener)).find_map(Result::err);
+            // A backlog that could not be emptied still holds connections from before the pause.
+            if failure.is_some_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                *known = count;
+            } else {
+                sleep(ACCEPT_RETRY).await;
+            }
+            continue;
+        }
+        match accepted {
+            Ok(Ok(accepted)) => return accepted,
+            Ok(Err(error)) => {
+                tracing::warn!(%error, "could not accept a Kafka client's connection");
+                sleep(ACCEPT_RETRY).await;
+            }
+            Err(_) => {}
+        }
+    }
 }
 
 /// A stranger's errors are its own business, so they are not reported.

@@ -256,7 +256,7 @@ impl Tokens {
     }
 
     /// The weakest token at hand that allows `needed`.
-    pub(crate) fn least(&self, needed: Role) -> Result<Secret> {
+    pub fn least(&self, needed: Role) -> Result<Secret> {
         let mut first_failure = None;
         for (role, source) in self.sources().filter(|(role, _)| *role >= needed) {
             let first = |file: Renewed<TokenFile>| {

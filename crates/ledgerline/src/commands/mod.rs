@@ -15,6 +15,7 @@ mod node;
 mod order_log;
 mod origin;
 mod poison;
+mod proxy;
 mod reconfiguration;
 mod reject_schemas;
 mod results;
@@ -51,6 +52,9 @@ pub enum Command {
     Node(node::Node),
     /// Runs one of the servers that hold a cluster's order log.
     LogServer(log_server::LogServer),
+    /// Serves Kafka's protocol beside the clients, at addresses that keep serving when a node falls
+    /// silent.
+    Proxy(proxy::Proxy),
     /// Changes the log servers, or moves or recovers the order log.
     #[command(subcommand)]
     OrderLog(order_log::OrderLog),
@@ -131,6 +135,7 @@ impl Command {
             Self::Serve(command) => serve::run(command, application).await,
             Self::Node(command) => command.run(application).await,
             Self::LogServer(command) => command.run().await,
+            Self::Proxy(command) => command.run().await,
             Self::OrderLog(command) => command.run(application).await,
             Self::Status(command) => command.run().await,
             Self::RejectSchemas(command) => command.run().await,

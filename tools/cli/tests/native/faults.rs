@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 use std::time::Duration;
 
-use ledgerline_local::TempDir;
+use ledgerline_local::{Ports, TempDir};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::{ClientConfig, TopicPartitionList};
 use serde_json::Value;
@@ -123,14 +123,27 @@ impl Trial {
     }
 }
 
+#[derive(PartialEq)]
+enum Route {
+    Direct,
+    ThroughProxy,
+}
+
 /// Each order comes with whether results must flow before it is mended.
-fn holds_through(flags: &str, orders: &[(&str, bool)]) {
+fn holds_through(flags: &str, route: Route, orders: &[(&str, bool)]) {
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(crate::stage::BINARY);
     chaos.args("chaos --driven --native --shards 2 --wallets 2000 --patience 200".split(' '));
     let stage = Running::process(chaos.args(flags.split(' ')).arg("--dir").arg(dir.path()));
     wait_until("the cluster is up", || !stage.lines().is_empty());
-    let address = json(&stage.lines()[0])["kafka"].as_str().unwrap().to_owned();
+    let mut address = json(&stage.lines()[0])["kafka"].as_str().unwrap().to_owned();
+    let _proxy = (route == Route::ThroughProxy).then(|| {
+        let ports = Ports::reserve(32).unwrap();
+        address = format!("127.0.0.1:{}", ports.base());
+        let mut proxy = Command::new(crate::stage::BINARY);
+        proxy.args(["proxy", "--listen", &address, "--config"]);
+        (Running::process(proxy.arg(dir.path().join("ledgerline.toml"))), ports)
+    });
     let producers = CLIENTS.iter().filter_map(|it| it.start(&["send", &address])).collect();
     let consume = |it: &Client| it.start(&["consume", &address, &format!("{it:?}")]);
     let consumers = CLIENTS.iter().filter_map(consume).collect();
@@ -167,11 +180,23 @@ fn no_event_is_lost_or_doubled_and_no_consumer_is_rewound_by_faults() {
         ("strike wipe-shard", false),
         ("strike power-loss", false),
     ];
-    holds_through("--zones 3 --seed 1", &orders);
+    holds_through("--zones 3 --seed 1", Route::Direct, &orders);
 }
 
 #[test]
 fn no_event_is_lost_or_doubled_and_no_consumer_is_rewound_by_an_operator() {
     let orders = ["operate restart-nodes", "operate resize", "operate replace-node"];
-    holds_through("--change-lanes --seed 2", &orders.map(|order| (order, false)));
+    holds_through("--change-lanes --seed 2", Route::Direct, &orders.map(|order| (order, false)));
+}
+
+#[test]
+fn no_event_is_lost_or_doubled_and_no_consumer_is_rewound_behind_a_proxy() {
+    let orders = [
+        ("strike pause-node", true),
+        ("strike kill-zone", true),
+        ("strike isolate-zone", true),
+        ("operate resize", false),
+        ("operate replace-node", false),
+    ];
+    holds_through("--zones 3 --seed 3", Route::ThroughProxy, &orders);
 }

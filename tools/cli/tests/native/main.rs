@@ -10,5 +10,6 @@ mod moving;
 mod pauses;
 #[path = "../../../../crates/kafka-server/tests/clients/programs.rs"]
 mod programs;
+mod proxy;
 mod stage;
 mod tools;

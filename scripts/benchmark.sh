@@ -28,7 +28,7 @@ Usage: scripts/benchmark.sh [OPTIONS]
                       kill-nodes kills every node of a cluster, and pause-s3 freezes its store
   --fault-at N        the measured second in which it begins                         [halfway]
   --fault-seconds N   how long it stays down                                         [5]
-  --tune NAME=VALUE   a line for a cluster's [tuning] section; may be repeated
+  --tune NAME=VALUE   a line for the ledger's [tuning] section; may be repeated
   --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
   --bench 'WORDS'     more arguments for `ledgerline bench`
   --dir DIR           works in a new folder under DIR, and deletes that afterwards   [$TMPDIR]

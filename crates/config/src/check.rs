@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use ledgerline_api::erased::SLOTS;
 
+use ledgerline_protocol::MOST_LENT_EPOCHS;
+
 use super::{Config, LogServerConfig, Mechanism, TopicsConfig, Tuning};
 use crate::security::OR_ALLOW;
 
@@ -112,6 +114,12 @@ impl Tuning {
             ("memory_mib", self.memory_mib, 64..=(1 << 30) - 1, "at least 512, in MiB"),
             ("cores", self.cores.map(|cores| cores as u64), 1..=1024, "1 to 1024"),
             ("epochs_in_flight", self.epochs_in_flight, 1..=16, "1 to 16"),
+            (
+                "lent_epochs",
+                self.lent_epochs.map(u64::from),
+                1..=MOST_LENT_EPOCHS.into(),
+                "1 to 32",
+            ),
             ("posted_backlog_events", self.posted_backlog_events, 1..=u64::MAX, "at least 1"),
             ("idempotency_window_s", self.idempotency_window_s, 1..=86_400, "1 to 86400 seconds"),
             (

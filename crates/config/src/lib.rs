@@ -153,6 +153,8 @@ impl Config {
         Layout {
             events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),
             relay_above_shards: relay_above_shards.unwrap_or(usual.relay_above_shards),
+            lent_epochs: self.tuning.lent_epochs.unwrap_or(usual.lent_epochs),
+            scheduler: self.tuning.scheduler.unwrap_or_default(),
             ..usual
         }
     }

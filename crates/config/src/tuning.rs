@@ -4,7 +4,8 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_protocol::Settings;
+use anyhow::Context;
+use ledgerline_protocol::{Scheduler, Settings};
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Config, NodeConfig, ScaledDown};
@@ -13,6 +14,9 @@ use super::{Budget, Config, NodeConfig, ScaledDown};
 const EPOCH_EVENTS: usize = 32_768;
 /// An embedded ledger's epochs are short. In a cluster, further epochs only queue.
 const EXTRA_EPOCHS_IN_FLIGHT: u64 = 4;
+/// The hub's epochs overlap, and its lanes work side by side, so it has use for more of both.
+const HUB_EPOCH_EVENTS: usize = 131_072;
+const HUB_EXTRA_EPOCHS_IN_FLIGHT: u64 = 12;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -71,9 +75,29 @@ pub struct Tuning {
     /// With more shards than this, by default 48, payloads go through relays. It is part of the
     /// layout.
     pub relay_above_shards: Option<u16>,
+    /// Which scheduler runs the epochs. It is part of the layout.
+    #[doc(hidden)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scheduler: Option<Scheduler>,
+    /// With the hub, how many epochs' rows may be lent at once. It is part of the layout.
+    #[doc(hidden)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lent_epochs: Option<u8>,
     /// No file can set this. The simulation of real nodes does.
     #[serde(skip)]
     pub scaled_down: Option<ScaledDown>,
+}
+
+impl Tuning {
+    /// The same, with the values of some lines such as `epoch_events = 8192`.
+    pub fn with_lines(&self, lines: &[String]) -> anyhow::Result<Tuning> {
+        let mut values = toml::Table::try_from(self)?;
+        values.extend(
+            toml::from_str::<toml::Table>(&lines.join("\n")).context("can't understand --tune")?,
+        );
+        let tuning: Tuning = values.try_into().context("can't understand --tune")?;
+        Ok(Tuning { scaled_down: self.scaled_down, ..tuning })
+    }
 }
 
 impl Config {
@@ -133,12 +157,15 @@ impl Config {
         let lanes = budget.all_lanes;
         let usual_interval =
             if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
-        let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
+        let has_hub = tuning.scheduler == Some(Scheduler::Hub);
+        let epoch_events =
+            tuning.epoch_events.unwrap_or(if has_hub { HUB_EPOCH_EVENTS } else { EPOCH_EVENTS });
         let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
         let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
         let extra_epochs = match tuning.epochs_in_flight {
+            None if has_hub => HUB_EXTRA_EPOCHS_IN_FLIGHT,
             None if !self.is_cluster() => EXTRA_EPOCHS_IN_FLIGHT,
             _ => 0,
         };

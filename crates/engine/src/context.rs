@@ -203,7 +203,13 @@ impl Context {
     ) {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
-        self.output(Output::Job(Job { epoch, urgency, setup, work: Box::new(work) }));
+        self.output(Output::Job(Job {
+            epoch,
+            urgency,
+            setup,
+            work: Box::new(work),
+            is_counted: true,
+        }));
     }
 }
 
@@ -213,4 +219,8 @@ pub(crate) enum Urgency {
     RunsBeside,
     /// The job takes tens of MiB, so only a few such may run at a time.
     TakesTurns,
+    /// The hub's turn may be waiting for it.
+    Serial,
+    /// An epoch's round trip waits for it, and the older that epoch, the more wait for that.
+    OldestFirst,
 }

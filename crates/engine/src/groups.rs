@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, Spillable, Step};
 
 use crate::context::{Context, Urgency};
@@ -26,7 +26,7 @@ use crate::jobs::Product;
 use crate::owner::Owner;
 use crate::owner::rows::{Asker, Page};
 use crate::planner::plan::{Plan, Work};
-use crate::sequencer::declare::{Declared, Split};
+use crate::sequencer::declare::{Split, declare};
 use crate::shard::Shard;
 use crate::{Fetched, Stop, planner};
 
@@ -76,17 +76,13 @@ impl Groups {
         context.last.map_or(newest, |last| last.min(newest))
     }
 
-    /// One of this sequencer's batches is declared.
-    pub fn handle_declared(
-        &mut self,
-        epoch: Epoch,
-        lane: LaneId,
-        declared: Declared,
-        shard: &mut Shard,
-    ) -> Result<(), Stop> {
-        shard.send(declared.for_planner.clone())?;
-        shard.batches.handle_declared(epoch, lane, declared);
-        self.handle_payloads(epoch, shard)
+    /// Has one of this sequencer's batches declared.
+    pub fn declare(&mut self, batch: Batch, Shard { context, .. }: &mut Shard) {
+        let urgency = context.setup.urgency_for(batch.declaring_bytes());
+        context.spawn_guarded(batch.header.epoch, urgency, move |setup, guard| {
+            let (declared, transactions) = declare(setup, &batch, guard)?;
+            Ok(Product::Declared(batch.header.lane, declared, transactions))
+        });
     }
 
     /// A job has dealt a batch out. Its outcomes may be here already, if a sibling was quicker.
@@ -127,12 +123,7 @@ impl Groups {
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0].open(), &shard.context.setup)?;
-            if plan.boundary == Boundary::Configuration {
-                shard.context.last = Some(epoch);
-            }
-            if plan.boundary.is_checkpoint() && shard.context.builds.regroups {
-                shard.context.builds.cut.get_or_insert(epoch);
-            }
+            shard.learn_of(epoch, plan.boundary, (plan.time, plan.calendar));
             self.owner.handle_plan(epoch, &mut plan);
             let works = plan.works.iter().filter(|_| plan.forwards_rows);
             let mut holders: Vec<_> = works.filter_map(Holder::after).collect();
@@ -283,11 +274,7 @@ impl Duties {
         holders: &[Holder],
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let now = shard.context.now;
-        shard.timers.iter_mut().for_each(|timers| timers.handle_plan(plan.calendar, now));
         let trace = shard.context.trace(epoch);
-        trace.calendar = plan.calendar;
-        (trace.planned, trace.time) = (Some(now), plan.time);
         (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         plan.routes.into_iter().try_for_each(|route| shard.batches.handle_route(epoch, route))?;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Malformed, Payload};
 
-use crate::Setup;
 use crate::context::Urgency;
 use crate::executor::run::Run;
 use crate::executor::slices::{Executed, Slices};
@@ -15,7 +14,8 @@ use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::outputs::Merged;
 use crate::planner::Planned;
 use crate::sequencer::answer::Answers;
-use crate::sequencer::declare::{Declared, Split};
+use crate::sequencer::declare::{Declared, Split, Transactions};
+use crate::{Setup, hub};
 
 /// A pure computation: declaring a batch, planning, executing, or writing results.
 pub struct Job {
@@ -23,19 +23,22 @@ pub struct Job {
     pub(crate) urgency: Urgency,
     pub(crate) setup: Arc<Setup>,
     pub(crate) work: Work,
+    /// Whether it is among its epoch's running jobs. The hub keeps the epoch of a sequel open itself.
+    pub(crate) is_counted: bool,
 }
 
-type Work = Box<dyn FnOnce(&Setup, &dyn Guard) -> Result<Product, Unfinished> + Send>;
+pub(crate) type Work = Box<dyn FnOnce(&Setup, &dyn Guard) -> Result<Product, Unfinished> + Send>;
 
 /// What a [`Job`] computed.
 pub struct Finished {
     pub(crate) epoch: Epoch,
     pub(crate) product: Result<Product, Malformed>,
+    pub(crate) is_counted: bool,
     sequel: Option<Job>,
 }
 
 pub(crate) enum Product {
-    Declared(LaneId, Declared),
+    Declared(LaneId, Declared, Transactions),
     Planned(Planned),
     Split(LaneId, Split),
     Prepared(Box<Slices>),
@@ -45,6 +48,13 @@ pub(crate) enum Product {
     Executed(Executed),
     Answers(LaneId, Answers),
     Merged(Merged),
+    Hub(hub::Product),
+}
+
+impl From<hub::Product> for Product {
+    fn from(product: hub::Product) -> Product {
+        Product::Hub(product)
+    }
 }
 
 impl Finished {
@@ -56,7 +66,7 @@ impl Finished {
 
     /// The name of the stage that the job belongs to, for profiles.
     pub fn stage(&self) -> &'static str {
-        match self.product {
+        match &self.product {
             Ok(Product::Declared(..)) => "declare",
             Ok(Product::Planned(_)) => "plan",
             Ok(Product::Split(..)) => "split",
@@ -65,6 +75,7 @@ impl Finished {
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Ok(Product::Merged(_)) => "merge",
+            Ok(Product::Hub(product)) => product.stage(),
             Err(_) => "failed",
         }
     }
@@ -74,6 +85,15 @@ impl Job {
     /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
     pub fn is_urgent(&self) -> bool {
         self.urgency == Urgency::NextEpochWaits
+    }
+
+    /// Of the jobs that are neither urgent nor large, one of a lower rank should run first.
+    pub fn rank(&self) -> u64 {
+        match self.urgency {
+            Urgency::Serial => 0,
+            Urgency::OldestFirst => self.epoch.0,
+            _ => u64::MAX,
+        }
     }
 
     /// Whether it works on an oversized batch, and takes tens of MiB. Every lane may have such a job
@@ -94,13 +114,21 @@ impl Job {
             Err(Unfinished::Malformed(error)) => Err(error),
             Err(Unfinished::Held) => return None,
         };
-        let (epoch, setup) = (self.epoch, self.setup);
-        let run =
-            if let Ok(Product::Forwarded(.., run)) = &mut product { run.take() } else { None };
-        let sequel = run.map(|run| {
-            let work = Box::new(|setup: &Setup, guard: &dyn Guard| run.finish((setup, guard)));
-            Job { epoch, urgency: Urgency::NextEpochWaits, setup, work }
-        });
-        Some(Finished { epoch, product, sequel })
+        let Job { epoch, setup, is_counted, .. } = self;
+        let sequel = match &mut product {
+            Ok(Product::Forwarded(.., run)) => run.take().map(|run| {
+                let work = Box::new(|setup: &Setup, guard: &dyn Guard| run.finish((setup, guard)));
+                Job { epoch, urgency: Urgency::NextEpochWaits, setup, work, is_counted }
+            }),
+            Ok(Product::Hub(product)) => product.take_sequel().map(|(epoch, work)| Job {
+                epoch,
+                urgency: Urgency::Serial,
+                setup,
+                work,
+                is_counted: false,
+            }),
+            _ => None,
+        };
+        Some(Finished { epoch, product, is_counted, sequel })
     }
 }

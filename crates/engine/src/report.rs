@@ -160,6 +160,8 @@ pub struct Trace {
     pub largest_group: u32,
     /// Whether the next epoch could lend before this one had returned.
     pub forwards_rows: bool,
+    /// With the hub, how many epochs may be lent at once.
+    pub lent_epochs: u32,
     /// Whether it declared too much to be planned, so that one executor ran it all.
     pub unplanned: bool,
     /// How many more times than once this shard lent, because executors ran in slices.

@@ -1,6 +1,8 @@
 //! The parts of a replica that every role in an epoch works with.
 
-use ledgerline_protocol::{Malformed, Name, Payload};
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{Epoch, Malformed, Name, Payload};
 
 use crate::Stop;
 use crate::context::Context;
@@ -19,7 +21,6 @@ pub(crate) struct Shard {
 
 impl Shard {
     /// Takes a range back from its job.
-    #[allow(dead_code, reason = "the owner uses its ranges at home")]
     pub fn put_back(&mut self, range: LentRange) {
         self.rows.put_back(range, self.timers.as_mut(), &mut self.context);
     }
@@ -27,6 +28,26 @@ impl Shard {
     /// The same for the ranges that have been used at home.
     pub fn tend_ranges(&mut self) {
         self.rows.tend(self.timers.as_mut(), &mut self.context);
+    }
+
+    /// Notes what all lanes' batches together say of an epoch.
+    pub fn learn_of(
+        &mut self,
+        epoch: Epoch,
+        boundary: Boundary,
+        (time, calendar): (LedgerTime, CalendarTime),
+    ) {
+        let Shard { context, timers, .. } = self;
+        if boundary == Boundary::Configuration {
+            context.last = Some(epoch);
+        }
+        if boundary.is_checkpoint() && context.builds.regroups {
+            context.builds.cut.get_or_insert(epoch);
+        }
+        let now = context.now;
+        timers.iter_mut().for_each(|timers| timers.handle_plan(calendar, now));
+        let trace = context.trace(epoch);
+        (trace.planned, trace.time, trace.calendar) = (Some(now), time, calendar);
     }
 
     pub fn send(&mut self, payload: Payload) -> Result<(), Stop> {

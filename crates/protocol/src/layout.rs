@@ -16,6 +16,27 @@ use crate::{
 /// epoch takes no longer than lending its rows and taking them back.
 pub const LEAST_EXECUTORS: u16 = 4;
 
+/// The most [lent epochs](Layout::lent_epochs). No more are ever open at once.
+pub const MOST_LENT_EPOCHS: u8 = 32;
+
+/// How an epoch's events get their rows. No result depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scheduler {
+    /// A planner forms each epoch's conflict groups, and executors run them.
+    #[default]
+    Planner,
+    /// An event that shares no row runs in its lane, and the others on the hub. It lacks some features
+    /// so far, so it is off by default. journal/hub.md has what it gains.
+    Hub,
+}
+
+impl Scheduler {
+    fn is_planner(&self) -> bool {
+        *self == Scheduler::Planner
+    }
+}
+
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -54,9 +75,24 @@ pub struct Layout {
     /// A layout that was stored without it made none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deals_timers: bool,
+    /// How events get their rows.
+    #[serde(default, skip_serializing_if = "Scheduler::is_planner")]
+    pub scheduler: Scheduler,
+    /// With the hub, an owner lends an epoch's rows once it has settled the epoch so many before it. A row
+    /// that one of the epochs between them may write goes to the hub.
+    #[serde(default = "usual_lent_epochs", skip_serializing_if = "are_usual_lent_epochs")]
+    pub lent_epochs: u8,
     /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
     #[serde(skip)]
     pub limits: Limits,
+}
+
+fn usual_lent_epochs() -> u8 {
+    6
+}
+
+fn are_usual_lent_epochs(&lent_epochs: &u8) -> bool {
+    lent_epochs == usual_lent_epochs()
 }
 
 impl Default for Layout {
@@ -76,6 +112,8 @@ impl Default for Layout {
             relay_above_shards: 48,
             halves_shards: false,
             deals_timers: false,
+            scheduler: Scheduler::default(),
+            lent_epochs: usual_lent_epochs(),
             limits: Limits::default(),
         }
     }
@@ -153,6 +191,7 @@ impl Layout {
                 .iter()
                 .all(|(it, lane)| it.output == OutputKind::Results && lane.0 < self.lanes)
             && self.events_per_executor > 0
+            && (1..=MOST_LENT_EPOCHS).contains(&self.lent_epochs)
             && self.has_sound_outputs()
     }
 
@@ -261,6 +300,11 @@ impl Layout {
     /// The shard that an executor runs on.
     pub fn shard_of(&self, executor: ExecutorId) -> ShardId {
         ShardId(executor.0 / (self.executors() / self.shards))
+    }
+
+    /// The shard that runs the events which share rows.
+    pub fn hub(&self) -> ShardId {
+        ShardId(0)
     }
 
     /// The shard that plans an epoch.

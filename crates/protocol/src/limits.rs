@@ -30,6 +30,8 @@ pub struct Limits {
     pub read_bytes: usize,
     /// Replies to one node are split into messages of about this size.
     pub replies_bytes: usize,
+    /// About how many events of a batch are declared and run together.
+    pub chunk_events: usize,
 }
 
 impl Default for Limits {
@@ -41,6 +43,7 @@ impl Default for Limits {
             declared_bytes: 48 << 20,
             read_bytes: 8 << 20,
             replies_bytes: 1 << 20,
+            chunk_events: 2048,
         }
     }
 }

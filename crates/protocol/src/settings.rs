@@ -28,6 +28,8 @@ pub struct Settings {
     /// About the most bytes of rows and outcomes that a batch comes to, judged likewise. If a batch
     /// has more of anything all the same, that is spilled.
     pub batch_work_bytes: usize,
+    /// A job takes several of an owner's ranges, until they have about this many rows to work on.
+    pub rows_per_job: usize,
     /// Payloads that come before they are needed are dropped, and asked for later, while this many
     /// bytes of them wait. Batches of later epochs likewise wait to be declared.
     pub ahead_bytes: usize,
@@ -102,6 +104,7 @@ impl Default for Settings {
             batch_bytes: 3 << 20,
             batch_keys: 100_000,
             batch_work_bytes: 16 << 20,
+            rows_per_job: 2048,
             ahead_bytes: 256 << 20,
             source_buffer_bytes: 2 << 20,
             lane_buffer_bytes: 256 << 20,

@@ -53,6 +53,7 @@ impl Demo {
         let (accounts, tables) = (Accounts::new(self.wallets)?, folder.path().join("tables"));
         accounts.write_tables(&tables)?;
         let options = Options {
+            tune: Vec::new(),
             accept_missing_results: false,
             accept_missing_events: false,
             tables_only: false,

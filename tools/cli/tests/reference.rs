@@ -179,6 +179,13 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
     let (kind, zero) = match name.as_str() {
         _ if !fields_of(&name, items).is_empty() => return None,
         _ if serde_options(&field.attrs).split(" ,").any(|it| it == "skip") => return None,
+        _ if field
+            .attrs
+            .iter()
+            .any(|it| matches!(&it.meta, Meta::List(it) if it.path.is_ident("doc"))) =>
+        {
+            return None;
+        }
         "String" | "Mechanism" => ("text", "empty"),
         "TopicChoice" => ("text or boolean", "unset"),
         "PathBuf" => ("path", "empty"),

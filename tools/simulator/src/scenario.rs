@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Layout, Limits, Settings};
+use ledgerline_protocol::{Layout, Limits, Scheduler, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::dice::{Dice, millis};
@@ -51,6 +51,10 @@ pub struct Scenario {
     pub lanes: u16,
     /// How many events an executor gets.
     pub events_per_executor: u32,
+    /// The scheduler of each configuration in turn.
+    pub schedulers: Vec<Scheduler>,
+    /// How many epochs the hub's owners lend at once.
+    pub lent_epochs: u8,
     /// With more shards than this, payloads go through relays.
     pub relay_above_shards: u16,
     /// The bounds on an epoch's bytes, which are mostly tiny.
@@ -183,6 +187,8 @@ impl Scenario {
             replicas,
             lanes,
             events_per_executor: dice.pick(&[1, 3, 10, 1500]),
+            schedulers: vec![Scheduler::Planner],
+            lent_epochs: 1,
             relay_above_shards: dice.pick(&[1, 48, 48]),
             faults: Fault::ALL.into_iter().filter(|_| dice.percent(fault_percent)).collect(),
             loses_replicas: dice.percent(70),
@@ -417,6 +423,19 @@ impl Scenario {
         Scenario { lanes: 1, storm: millis(5_000), wrong_clock, ..scenario }
     }
 
+    /// The same scenario on the hub. In some runs every other configuration has the planner.
+    pub fn with_hub(mut self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(16) ^ 69);
+        self.schedulers = vec![Scheduler::Hub];
+        self.schedulers.extend(dice.one_in(2).then_some(Scheduler::Planner));
+        self.lent_epochs = dice.pick(&[1, 2, 3, 5, 9]);
+        self.limits.chunk_events = dice.pick(&[1, 3, 10, self.limits.chunk_events]);
+        for (settings, _) in &mut self.settings {
+            settings.rows_per_job = dice.pick(&[0, 0, 8, settings.rows_per_job]);
+        }
+        self
+    }
+
     /// An embedded ledger has no sources, and gives results only to its clients.
     pub(crate) fn is_embedded(&self) -> bool {
         (self.shards, self.replicas, self.lanes) == (1, 1, 1)
@@ -457,6 +476,7 @@ pub fn draw_small_limits(dice: &mut Dice) -> Limits {
         declared_bytes: dice.pick(&[600, 6_000, usual.declared_bytes, usual.declared_bytes]),
         read_bytes: dice.pick(&[20, 8_192]),
         replies_bytes: dice.pick(&[1, 500]),
+        ..usual
     }
 }
 

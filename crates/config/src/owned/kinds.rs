@@ -64,7 +64,7 @@ kinds! {
         machine: [memory_mib, allow_exceeding_memory, cores, epoch_interval_ms, epoch_events,
             epochs_in_flight, offer_from_bytes, checkpoint_mib, checkpoint_interval_ms,
             posted_backlog_events, scaled_down],
-        layout: [events_per_executor, relay_above_shards],
+        layout: [events_per_executor, relay_above_shards, scheduler, lent_epochs],
         settings: [idempotency_window_s],
     }
     LogServerConfig {

@@ -78,11 +78,7 @@ impl Exchange {
             let Payload { name, digest, .. } = payload;
             let is_local = name.receiver(context.layout()) == context.shard();
             let is_shadowing = context.builds.is_shadowing();
-            for sibling in context.siblings().filter(|_| !is_shadowing) {
-                if is_local || context.builds.is_shadowed_by(sibling) {
-                    self.digests.entry(sibling).or_default().push((name, digest));
-                }
-            }
+            self.tell_siblings((name, digest), is_local, context);
             if is_local {
                 // Each replica makes this for itself, and can make it again.
                 self.record(context.setup.node, name, digest, Some(payload.body))?;
@@ -100,6 +96,20 @@ impl Exchange {
             }
         }
         Ok(remote)
+    }
+
+    fn tell_siblings(&mut self, seen: (Name, u64), is_local: bool, context: &Context) {
+        for sibling in context.siblings().filter(|_| !context.builds.is_shadowing()) {
+            if is_local || context.builds.is_shadowed_by(sibling) {
+                self.digests.entry(sibling).or_default().push(seen);
+            }
+        }
+    }
+
+    /// Has the shard's replicas compare something that each makes for itself, and keeps to itself.
+    pub fn compare_own(&mut self, name: Name, digest: u64, context: &Context) -> Result<(), Stop> {
+        self.tell_siblings((name, digest), true, context);
+        self.record(context.setup.node, name, digest, None)
     }
 
     /// Sends a payload again. A relay passes on only its first copy, which a peer that has

@@ -60,6 +60,14 @@ impl Scans {
         self.epochs.extend((unanswered > 0).then_some((epoch, owed)));
     }
 
+    /// Waits for the pages of an epoch's scans, which these lanes ask for and the caller starts.
+    pub fn expect(&mut self, epoch: Epoch, lanes: impl Iterator<Item = LaneId>) {
+        let pages = Vec::from_iter(lanes.map(|lane| (lane, Vec::new())));
+        let (time, unanswered) = (LedgerTime::START, pages.len());
+        let owed = Owed { time, scans: Vec::new(), pages, unanswered };
+        self.epochs.extend((unanswered > 0).then_some((epoch, owed)));
+    }
+
     /// Starts the scans of the oldest epoch whose rows have not come back, and says whether it had any.
     pub fn start(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
         let owed = self.epochs.get_mut(&epoch).filter(|owed| !owed.scans.is_empty());

@@ -22,12 +22,12 @@ use self::leaving::Leavers;
 use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
-use crate::groups::Groups;
 use crate::outputs::{ExpiringRows, Outputs};
 use crate::owner::rows::Rows;
 use crate::owner::rows::SlotCopies;
 use crate::posted::gateway::Courier;
 use crate::saving::Saving;
+use crate::scheduler::Scheduler;
 use crate::sequencer::batches::Batches;
 use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
@@ -50,7 +50,7 @@ pub struct Replica {
     lanes: Vec<Lane>,
     gateway: Courier,
     producers: ProduceCourier,
-    groups: Groups,
+    scheduler: Scheduler,
     /// `None` unless the shard holds a partition of an output.
     outputs: Option<Outputs>,
     saving: Saving,
@@ -111,11 +111,20 @@ impl Replica {
         };
         let state_of = |lane: LaneId| checkpoint.lanes[usize::from(lane.0)].clone();
         let lanes = context.layout().lanes_of(context.shard());
+        let lanes =
+            lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect();
+        let shard = Shard {
+            exchange: Exchange::new(&context),
+            rows: Rows::new(&context.setup),
+            timers: Timers::new(checkpoint.calendar(), &context),
+            batches: Batches::new(&context),
+            context,
+        };
         let mut replica = Replica {
-            lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
+            lanes,
             gateway: Courier::default(),
             producers: ProduceCourier::default(),
-            groups: Groups::new(done),
+            scheduler: Scheduler::new(&shard),
             outputs: None,
             cadence: Cadence::default(),
             saving: Saving::new(done, now),
@@ -129,15 +138,12 @@ impl Replica {
             tell_progress_at: now,
             stands_still_at: Duration::MAX,
             beaten_at: now,
-            told_candidacy: Candidacy { agreed: Default::default(), ..context.builds.candidacy },
-            ended: false,
-            shard: Shard {
-                exchange: Exchange::new(&context),
-                rows: Rows::new(&context.setup),
-                timers: Timers::new(checkpoint.calendar(), &context),
-                batches: Batches::new(&context),
-                context,
+            told_candidacy: Candidacy {
+                agreed: Default::default(),
+                ..shard.context.builds.candidacy
             },
+            ended: false,
+            shard,
         };
         replica.outputs = Outputs::new(checkpoint, &replica.shard);
         replica.review_build();
@@ -240,10 +246,15 @@ impl Replica {
         if self.carry_produced() {
             return Ok(true);
         }
-        let Shard { batches, context, .. } = &mut self.shard;
-        self.lanes.iter().for_each(|lane| batches.declare(lane.id(), context));
-        if let Some(epoch) = self.shard.exchange.next_news() {
-            self.groups.handle_payloads(epoch, &mut self.shard)?;
+        for lane in self.lanes.iter().map(Lane::id) {
+            while let Some(batch) =
+                self.shard.batches.next_to_declare(lane, &mut self.shard.context)
+            {
+                self.scheduler.declare(batch, &mut self.shard);
+            }
+        }
+        if let Some(epoch) = self.scheduler.next_news(&mut self.shard) {
+            self.scheduler.handle_payloads(epoch, &mut self.shard)?;
             self.outputs
                 .iter_mut()
                 .try_for_each(|it| it.handle_payloads(epoch, &mut self.shard))?;
@@ -260,7 +271,7 @@ impl Replica {
             return Ok(true);
         }
         self.shard.context.awaits_uploads = self.saving.is_overrun(&self.shard.context);
-        if self.groups.step(&mut self.shard)? || self.offer_timers() {
+        if self.scheduler.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }
         let bid = self.shard.context.builds.bid;
@@ -288,7 +299,7 @@ impl Replica {
                 epoch,
                 OpenEpoch { trace, running_jobs: 0, moved_at: context.now, shown: Vec::new() },
             );
-            self.groups.open(epoch, shard);
+            self.scheduler.open(epoch, shard);
             self.outputs.iter_mut().for_each(|outputs| outputs.open(epoch, shard));
         }
     }
@@ -299,13 +310,14 @@ impl Replica {
     }
 
     fn close_epoch(&mut self) -> bool {
-        let Shard { context, batches, exchange, .. } = &mut self.shard;
+        let Shard { context, batches, exchange, rows, .. } = &mut self.shard;
         let Some(oldest) = context.open.first_entry() else { return false };
         let epoch = *oldest.key();
         if oldest.get().running_jobs > 0
             || !batches.is_done_with(epoch)
+            || !rows.are_fetched(epoch)
             || self.outputs.as_ref().is_some_and(|outputs| !outputs.is_done_with(epoch))
-            || !self.groups.close(epoch)
+            || !self.scheduler.close(epoch)
         {
             return false;
         }

@@ -8,6 +8,7 @@ use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Prop
 use super::Replica;
 use crate::jobs::Product;
 use crate::sequencer::declare::Declared;
+use crate::sequencer::dispatch::Dispatch;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{Awaited, Finished, Input, LogCommand, Output, Stop};
@@ -54,7 +55,7 @@ impl Replica {
             Input::Fetched(fetched) => {
                 context.trace(fetched.epoch).fetched = Some(context.now);
                 context.note_arrival(fetched.epoch, Awaited::Rows);
-                self.groups.handle_fetched(fetched, &mut self.shard)?;
+                self.scheduler.handle_fetched(fetched, &mut self.shard)?;
             }
             Input::TimersFound(found) => {
                 self.shard.timers.as_mut().expect("it has searched").handle_found(found, context);
@@ -214,23 +215,38 @@ impl Replica {
     fn handle_finished(&mut self, mut finished: Finished) -> Result<(), Stop> {
         let shard = &mut self.shard;
         shard.context.outputs.extend(finished.take_sequel().map(Output::Job));
-        let Finished { epoch, product, .. } = finished;
+        let Finished { epoch, product, is_counted, .. } = finished;
         let has_sequel = matches!(product, Ok(Product::Forwarded(..)));
-        shard.context.open_epoch(epoch).running_jobs -= usize::from(!has_sequel);
+        if is_counted && !has_sequel {
+            shard.context.open_epoch(epoch).running_jobs -= 1;
+        }
         shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
-            Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
+            Product::Declared(lane, declared, transactions) => {
+                shard.send(transactions.for_planner.clone())?;
+                self.handle_declared((epoch, lane), declared, Some(Dispatch::new(transactions)))
+            }
+            Product::Hub(product) => {
+                match self.scheduler.hub().handle_product(epoch, product, shard)? {
+                    Some((lane, declared)) => self.handle_declared((epoch, lane), declared, None),
+                    None => Ok(()),
+                }
+            }
             Product::Planned(planned) => {
                 shard.context.trace(epoch).sample = planned.sample;
                 shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
-            Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
-            Product::Prepared(slices) => self.groups.handle_prepared(epoch, slices, shard),
-            Product::Loaded(run) => self.groups.handle_loaded(epoch, run, shard),
-            Product::Forwarded(holder, forwards, _) => {
-                self.groups.handle_forwarded(epoch, holder, forwards, shard)
+            Product::Split(lane, split) => {
+                self.scheduler.planner().handle_split(epoch, lane, split, shard)
             }
-            Product::Executed(it) => self.groups.handle_executed(epoch, it, shard),
+            Product::Prepared(slices) => {
+                self.scheduler.planner().handle_prepared(epoch, slices, shard)
+            }
+            Product::Loaded(run) => self.scheduler.planner().handle_loaded(epoch, run, shard),
+            Product::Forwarded(holder, forwards, _) => {
+                self.scheduler.planner().handle_forwarded(epoch, holder, forwards, shard)
+            }
+            Product::Executed(it) => self.scheduler.planner().handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
@@ -250,9 +266,9 @@ impl Replica {
 
     fn handle_declared(
         &mut self,
-        epoch: Epoch,
-        lane: LaneId,
+        (epoch, lane): (Epoch, LaneId),
         declared: Declared,
+        dispatch: Option<Dispatch>,
     ) -> Result<(), Stop> {
         let shard = &mut self.shard;
         shard.context.trace(epoch).declared = Some(shard.context.now);
@@ -260,7 +276,8 @@ impl Replica {
             let size = (declared.event_keys, declared.event_bytes);
             lane.sequencer.handle_declared(declared.events(), size, &shard.context);
         }
-        self.groups.handle_declared(epoch, lane, declared, shard)
+        shard.batches.handle_declared((epoch, lane), declared, dispatch);
+        self.scheduler.handle_payloads(epoch, shard)
     }
 
     pub(super) fn handle_complete(&mut self, epoch: Epoch) {

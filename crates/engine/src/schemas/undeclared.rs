@@ -97,7 +97,7 @@ mod tests {
         let schema = Schema::new(Format::Avro(avro::Schema { types, root: 0 })).unwrap();
         let sections = Sections { runs: &runs, schemas: &[(1, Ok(schema))], ..Sections::default() };
         let batch = Batch::decode(1, &Batch::encode(1, Header::default(), sections).0);
-        let declared = declare(&setup, &batch.unwrap().unwrap(), &Unguarded).ok().unwrap();
+        let (_, declared) = declare(&setup, &batch.unwrap().unwrap(), &Unguarded).ok().unwrap();
         assert_eq!(declared.count, 800);
         assert!(declared.for_executor.len() < 1100 << 10, "{}", declared.for_executor.len());
     }

@@ -27,6 +27,7 @@ use crate::spill::ResultPile;
 use crate::{Setup, StreamCounts};
 
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
+#[derive(Default)]
 pub(crate) struct Outcomes {
     /// For each executor, its transactions' frames as byte strings, in their order, slice by slice.
     pub bodies: Vec<Vec<Spillable>>,

@@ -5,7 +5,6 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
@@ -16,16 +15,12 @@ use crate::exchange::Exchange;
 use crate::jobs::Product;
 use crate::planner::plan::Route;
 use crate::posted::lines::Passage;
-use crate::sequencer::answer::Answers;
+use crate::sequencer::answer::{self, Answers, Outcomes};
 use crate::sequencer::declare::{Declared, Split};
 use crate::sequencer::dispatch::Dispatch;
 use crate::sequencer::pages::Pages;
 use crate::sequencer::receipts::ReceiptBook;
-use crate::sequencer::{answer, declare};
 use crate::{Awaited, LogCommand, Stop};
-
-/// About what an event adds to a job's buffers, however small its record is.
-const LEAST_EVENT_BYTES: usize = 128;
 
 pub(crate) struct Batches {
     /// Released answers to posted events, for their lanes to take.
@@ -55,6 +50,8 @@ struct Stay {
     state_after: LaneState,
     /// Where its transactions go, from the plan's arrival until they are sent.
     route: Option<Route>,
+    /// What the lane and the hub have come to, until its pages are here too.
+    outcomes: Option<Outcomes>,
     pages: Pages,
     stage: Stage,
 }
@@ -67,7 +64,8 @@ enum Stage {
     /// Waits for room in the window and the memory.
     Waiting(Batch),
     Declaring,
-    Running(Arc<Declared>, Dispatch),
+    /// Only with the planner does it have a dispatch.
+    Running(Declared, Option<Dispatch>),
     Answering,
     /// Waits for its receipt, and for the lane's earlier epochs.
     Answered(Answers),
@@ -127,35 +125,40 @@ impl Batches {
             || earlier.map(bytes).fold(0, usize::saturating_add) < context.settings().ahead_bytes
     }
 
-    /// Has those of a lane's batches declared that there is room for.
-    pub fn declare(&mut self, lane: LaneId, context: &mut Context) {
-        loop {
-            let epoch = self.lanes[&lane].begun.next();
-            let stage = self.batches.get(&(epoch, lane)).map(|stay| &stay.stage);
-            if !matches!(stage, Some(Stage::Waiting(_))) || !self.has_room((epoch, lane), context) {
-                return;
-            }
-            let stay = self.stay(epoch, lane);
-            let Stage::Waiting(batch) = std::mem::replace(&mut stay.stage, Stage::Declaring) else {
-                unreachable!("it was waiting just now");
-            };
-            let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
-            stay.ours = author == context.setup.node;
-            stay.pages = Pages::of(&batch, context.layout());
-            let cursors = self.cursors(lane);
-            (cursors.begun, cursors.waiting_bytes) = (epoch, cursors.waiting_bytes - batch.bytes);
-            context.note_arrival(epoch, Awaited::Batch(lane, author));
-            context.trace(epoch).logged = Some(context.now);
-            context.trace(epoch).events += batch.events() as u32;
-            let bytes = batch.expanded_bytes() + batch.events() * LEAST_EVENT_BYTES;
-            context.spawn_guarded(epoch, context.setup.urgency_for(bytes), move |setup, guard| {
-                Ok(Product::Declared(lane, declare::declare(setup, &batch, guard)?))
-            });
+    /// A lane's next batch, if there is room to declare it.
+    pub fn next_to_declare(&mut self, lane: LaneId, context: &mut Context) -> Option<Batch> {
+        let epoch = self.lanes[&lane].begun.next();
+        let stage = self.batches.get(&(epoch, lane)).map(|stay| &stay.stage);
+        if !matches!(stage, Some(Stage::Waiting(_))) || !self.has_room((epoch, lane), context) {
+            return None;
         }
+        let stay = self.stay(epoch, lane);
+        let Stage::Waiting(batch) = std::mem::replace(&mut stay.stage, Stage::Declaring) else {
+            unreachable!("it was waiting just now");
+        };
+        let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
+        stay.ours = author == context.setup.node;
+        stay.pages = Pages::of(&batch, context.layout());
+        let cursors = self.cursors(lane);
+        (cursors.begun, cursors.waiting_bytes) = (epoch, cursors.waiting_bytes - batch.bytes);
+        context.note_arrival(epoch, Awaited::Batch(lane, author));
+        context.trace(epoch).logged = Some(context.now);
+        context.trace(epoch).events += batch.events() as u32;
+        Some(batch)
     }
 
-    pub fn handle_declared(&mut self, epoch: Epoch, lane: LaneId, declared: Declared) {
-        self.stay(epoch, lane).stage = Stage::Running(Arc::new(declared), Dispatch::default());
+    pub fn handle_declared(
+        &mut self,
+        (epoch, lane): (Epoch, LaneId),
+        declared: Declared,
+        dispatch: Option<Dispatch>,
+    ) {
+        self.stay(epoch, lane).stage = Stage::Running(declared, dispatch);
+    }
+
+    /// A batch's transactions have run in its lane and on the hub.
+    pub fn handle_outcomes(&mut self, (epoch, lane): (Epoch, LaneId), outcomes: Outcomes) {
+        self.stay(epoch, lane).outcomes = Some(outcomes);
     }
 
     pub fn handle_route(&mut self, epoch: Epoch, route: Route) -> Result<(), Malformed> {
@@ -175,7 +178,7 @@ impl Batches {
         exchange: &mut Exchange,
         context: &mut Context,
     ) -> Result<(), Stop> {
-        let Stage::Running(_, dispatch) = &mut self.stay(epoch, lane).stage else {
+        let Stage::Running(_, Some(dispatch)) = &mut self.stay(epoch, lane).stage else {
             panic!("a batch runs until the transactions that it sends are answered");
         };
         dispatch.send((epoch, lane), split, exchange, context)
@@ -189,18 +192,23 @@ impl Batches {
         context: &mut Context,
     ) -> Result<(), Stop> {
         for (&at, stay) in self.batches.range_mut((epoch, LaneId(0))..=(epoch, LaneId(u16::MAX))) {
-            let Stage::Running(declared, dispatch) = &mut stay.stage else { continue };
-            if let Some(route) = stay.route.take() {
-                dispatch.split(at, (declared, route), exchange, context)?;
+            let Stage::Running(_, dispatch) = &mut stay.stage else { continue };
+            if let Some((dispatch, route)) = dispatch.as_mut().zip(stay.route.take()) {
+                dispatch.split(at, route, exchange, context)?;
             }
             // An owner has no page before the plan exists, so none is asked for sooner.
-            let has_pages = dispatch.is_sent() && stay.pages.collect(at, exchange, context);
-            let Some(outcomes) = dispatch.collect(at, has_pages, exchange, context)? else {
-                continue;
+            let has_pages = dispatch.as_ref().is_none_or(Dispatch::is_sent)
+                && stay.pages.collect(at, exchange, context);
+            let outcomes = match dispatch {
+                Some(dispatch) => dispatch.collect(at, has_pages, exchange, context)?,
+                None => stay.outcomes.take_if(|_| has_pages),
             };
-            let (declared, first_results) =
-                (declared.clone(), std::mem::take(&mut stay.first_results));
-            stay.stage = Stage::Answering;
+            let Some(outcomes) = outcomes else { continue };
+            let Stage::Running(declared, _) = std::mem::replace(&mut stay.stage, Stage::Answering)
+            else {
+                unreachable!("it was running just now");
+            };
+            let first_results = std::mem::take(&mut stay.first_results);
             let pages = std::mem::take(&mut stay.pages);
             let parts = outcomes.bodies.iter().flatten().chain(&declared.envelopes);
             let urgency = context.setup.urgency_for(parts.map(Spillable::len).sum());
@@ -272,7 +280,7 @@ impl Batches {
     /// For each batch that runs, how many slices of its outcomes have come with more to follow.
     pub fn slices(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
         self.batches.iter().filter_map(|(&batch, stay)| match &stay.stage {
-            Stage::Running(_, dispatch) => Some((batch, dispatch.slices())),
+            Stage::Running(_, Some(dispatch)) => Some((batch, dispatch.slices())),
             _ => None,
         })
     }

@@ -26,7 +26,7 @@ impl Cadence {
             |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
         // On one shard an epoch costs no messages, so a little queue is cheaper than larger epochs.
         let forwarding = if shards == 1 { 3 } else { 2 };
-        let side_by_side = if trace.forwards_rows { forwarding } else { 1 };
+        let side_by_side = if trace.forwards_rows { forwarding } else { trace.lent_epochs.max(1) };
         let round_trip = between(trace.lent, trace.returned);
         blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
         // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.

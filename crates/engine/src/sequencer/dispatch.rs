@@ -13,11 +13,11 @@ use crate::executor::slices::Trailer;
 use crate::jobs::Product;
 use crate::planner::plan::Route;
 use crate::sequencer::answer::Outcomes;
-use crate::sequencer::declare::{Declared, Split};
+use crate::sequencer::declare::{Split, Transactions};
 
 /// One batch's trip to its executors and back.
-#[derive(Default)]
 pub(crate) struct Dispatch {
+    transactions: Arc<Transactions>,
     executor_of: Vec<u16>,
     /// From sending the transactions until their outcomes are all here.
     executors: Option<Vec<Awaited>>,
@@ -33,14 +33,20 @@ struct Awaited {
 }
 
 impl Dispatch {
+    pub fn new(transactions: Transactions) -> Dispatch {
+        let (transactions, executor_of) = (Arc::new(transactions), Vec::new());
+        Dispatch { transactions, executor_of, executors: None, weight: 0, writes: 0 }
+    }
+
     /// Deals the transactions out, now or by a job.
     pub fn split(
         &mut self,
         at @ (epoch, lane): (Epoch, LaneId),
-        (declared, route): (&Arc<Declared>, Route),
+        route: Route,
         exchange: &mut Exchange,
         context: &mut Context,
     ) -> Result<(), Stop> {
+        let declared = self.transactions.clone();
         // A small batch is split in less time than it takes to wake a thread for that.
         let bytes = declared.for_executor.len();
         let is_small = declared.count < context.layout().events_per_executor as usize
@@ -48,7 +54,6 @@ impl Dispatch {
         if is_small || route.executors.len() == 1 {
             return self.send(at, declared.split(&context.setup, at, &route)?, exchange, context);
         }
-        let declared = declared.clone();
         context.spawn(epoch, context.setup.urgency_for(bytes), move |setup| {
             Ok(Product::Split(lane, declared.split(setup, at, &route)?))
         });

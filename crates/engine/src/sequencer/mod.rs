@@ -13,6 +13,7 @@ pub(crate) mod cutter;
 pub(crate) mod declare;
 mod digests;
 pub(crate) mod dispatch;
+pub(crate) mod events;
 pub(crate) mod head;
 pub(crate) mod intake;
 pub(crate) mod lane;

@@ -203,7 +203,15 @@ fn check_feeds_stay(version: &Application, running: &Layout, next: &Layout) -> R
 fn describes(config: &Config, version: &Application, identity: &Identity) -> bool {
     let Identity { layout, configuration, .. } = identity;
     let shape = |of: &Layout| {
-        (of.shards, of.replicas, of.lanes, of.events_per_executor, of.relay_above_shards)
+        (
+            of.shards,
+            of.replicas,
+            of.lanes,
+            of.events_per_executor,
+            of.relay_above_shards,
+            of.scheduler,
+            of.lent_epochs,
+        )
     };
     shape(&config.layout(version)) == shape(layout)
         && configuration.with_members(config).has_members_of(configuration)

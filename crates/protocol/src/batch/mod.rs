@@ -236,6 +236,16 @@ impl Batch {
         self.events() + self.reads.len() + self.produced().len() > 0
     }
 
+    /// The reads that run among its events: all but the scans that owners answer.
+    pub fn transactional_reads(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter().filter(|read| read.scan.is_none() || read.is_search)
+    }
+
+    /// About what declaring it adds to a job's buffers. An event takes something, however small its record is.
+    pub fn declaring_bytes(&self) -> usize {
+        self.expanded_bytes() + self.events() * 128
+    }
+
     /// How many events it holds.
     pub fn events(&self) -> usize {
         self.runs.iter().map(|run| run.count as usize).sum()

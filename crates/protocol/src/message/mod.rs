@@ -48,6 +48,22 @@ pub enum Step {
     Emit,
     /// That shard to lane 0's sequencer: how many changes each of its partitions got.
     Count,
+    /// Lane to owner: the keys that its batch declares there.
+    Keys,
+    /// Owner to lane: for each of those keys its row, or that it is shared.
+    Loan,
+    /// Lane to hub: the transactions that use a shared row, with their other rows.
+    Work,
+    /// Owner to hub: the shared rows.
+    Supply,
+    /// Lane to owner: the rows that it has changed, or has passed to the hub.
+    EarlyReturn,
+    /// Hub to owner: the rows that it has changed.
+    LateReturn,
+    /// Hub to lane: the outcomes of its work.
+    HubOutcomes,
+    /// Lane to itself: the outcomes of its other transactions, which its replicas only compare.
+    OwnOutcomes,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -70,19 +86,41 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare | Step::Events | Step::Emit => layout.sequencer_of(LaneId(self.from)),
+            Step::Declare
+            | Step::Events
+            | Step::Emit
+            | Step::Keys
+            | Step::Work
+            | Step::EarlyReturn
+            | Step::OwnOutcomes => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan | Step::Pages | Step::Count => ShardId(self.from),
+            Step::Plan
+            | Step::Pages
+            | Step::Count
+            | Step::Loan
+            | Step::Supply
+            | Step::LateReturn
+            | Step::HubOutcomes => ShardId(self.from),
         }
     }
 
     /// The shard whose replicas need it.
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Outcomes | Step::Pages => layout.sequencer_of(LaneId(self.to)),
+            Step::Outcomes | Step::Pages | Step::Loan | Step::HubOutcomes | Step::OwnOutcomes => {
+                layout.sequencer_of(LaneId(self.to))
+            }
             Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare | Step::Plan | Step::Emit | Step::Count => ShardId(self.to),
+            Step::Declare
+            | Step::Plan
+            | Step::Emit
+            | Step::Count
+            | Step::Keys
+            | Step::Work
+            | Step::Supply
+            | Step::EarlyReturn
+            | Step::LateReturn => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }

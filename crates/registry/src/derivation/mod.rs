@@ -88,6 +88,8 @@ fn joined(nodes: Layout, topics: &Layout) -> Layout {
         relay_above_shards: nodes.relay_above_shards,
         halves_shards: nodes.halves_shards,
         deals_timers: nodes.deals_timers,
+        scheduler: nodes.scheduler,
+        lent_epochs: nodes.lent_epochs,
         limits: nodes.limits,
         outputs: topics.outputs.clone(),
         routes: topics.routes.clone(),

@@ -19,7 +19,7 @@ use crossbeam_channel::{Receiver, RecvError, TryRecvError, select_biased};
 use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop, TimerSearch};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, Scheduler};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
@@ -45,6 +45,8 @@ const INPUTS_PER_POLL: usize = 32;
 /// A fetch of this many bytes means that rows are large, since a fetch has about a thousand keys at
 /// most.
 const LARGE_FETCH_BYTES: usize = 2 << 20;
+/// The jobs of a few epochs can keep no more threads busy.
+const MOST_JOBS_OF_THE_HUB: usize = 24;
 /// While the replica waits for room, it answers questions this often.
 const ROOM_POLL: Duration = Duration::from_millis(20);
 /// It tries a disk that has refused writes this often.
@@ -89,7 +91,7 @@ enum StoreRead {
 
 impl Workers {
     pub fn start(
-        cores: usize,
+        (cores, scheduler): (usize, Scheduler),
         executors: usize,
         state_store: Arc<StateStore>,
         memory: MemoryGauge,
@@ -97,13 +99,13 @@ impl Workers {
         inputs: &Inputs,
     ) -> Result<Workers> {
         let (guard, halves) = (sentry.clone(), inputs.clone());
-        let run = move |job: Job| {
+        let run = move |mut job: Job| loop {
             let Some(mut finished) = guard.run(job) else { return Ok(None) };
             let Some(sequel) = finished.take_sequel() else {
                 return Ok(Some(Input::Finished(finished)));
             };
             halves.send(Input::Finished(finished));
-            Ok(guard.run(sequel).map(Input::Finished))
+            job = sequel;
         };
         let fetch = move |read| {
             let fetch = match read {
@@ -118,10 +120,11 @@ impl Workers {
             }
             Ok(Some(Input::Fetched(fetched)))
         };
+        let most_jobs = if scheduler == Scheduler::Hub { MOST_JOBS_OF_THE_HUB } else { 8 };
         Ok(Workers {
             urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
             large_jobs: Pool::start("large-job", cores.min(executors), inputs, run.clone())?,
-            other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
+            other_jobs: Pool::start("job", cores.min(most_jobs), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
             reads: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
             sentry,
@@ -365,7 +368,10 @@ impl Shell {
             }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) if job.is_large() => self.workers.large_jobs.run(job),
-            Output::Job(job) => self.workers.other_jobs.run(job),
+            Output::Job(job) => {
+                let rank = job.rank();
+                self.workers.other_jobs.run_before(job, |queued| queued.rank() > rank);
+            }
             Output::Fetch(fetch) => {
                 // An executor that waits for a round must not wait for later epochs' prefetches too.
                 let epoch = fetch.epoch();

@@ -169,7 +169,7 @@ impl Node {
             checkpointer: self.start_checkpointer(role, checkpoint_store, catalogs, &log, &inputs),
             _topics_upkeep: upkeep.start(self.gateway.completions()),
             workers: Workers::start(
-                self.config.cores(),
+                (self.config.cores(), identity.layout.scheduler),
                 self.budget(role).executors_at_once(),
                 state_store.clone(),
                 self.memory(),

@@ -68,6 +68,9 @@ pub struct Options {
     /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
+    /// For benchmarks: a line for the file's [tuning] section. It may be repeated, and is remembered.
+    #[arg(long, value_name = "NAME=VALUE", hide = true)]
+    pub tune: Vec<String>,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered.
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     pub change_feed: Vec<String>,
@@ -177,6 +180,7 @@ impl EmbeddedLedger {
             wanted.security.check_client_port("the Kafka port", address).map_err(or_the_flag)?;
             wanted.nodes[0].kafka = Some(with_port(named, address));
         }
+        wanted.tuning = wanted.tuning.with_lines(&options.tune)?;
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
         if !options.change_feed.is_empty() {
             wanted.change_feed.tables.clone_from(&options.change_feed);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_api::Application;
 use ledgerline_config::{ScaledDown, Tuning};
-use ledgerline_protocol::Limits;
+use ledgerline_protocol::{Limits, Scheduler};
 use ledgerline_simulated_os::Weather;
 use ledgerline_simulator::Flaw;
 use ledgerline_simulator::shared::{
@@ -107,7 +107,18 @@ impl Scenario {
         if arguments.small_limits {
             scenario.scale_down(&mut Dice::new(seed.rotate_left(32)));
         }
+        if arguments.hub {
+            scenario.use_hub(&mut Dice::new(seed.rotate_left(16) ^ 69));
+        }
         scenario
+    }
+
+    fn use_hub(&mut self, dice: &mut Dice) {
+        let (lent_epochs, chunk_events) = (dice.pick(&[1, 2, 6]), dice.pick(&[1, 3, 2_048]));
+        for tuning in &mut self.tunings {
+            (tuning.scheduler, tuning.lent_epochs) = (Some(Scheduler::Hub), Some(lent_epochs));
+            tuning.scaled_down.iter_mut().for_each(|it| it.limits.chunk_events = chunk_events);
+        }
     }
 
     /// Nodes share the engine's limits, and may differ in their memory.

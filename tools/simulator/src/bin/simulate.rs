@@ -66,6 +66,9 @@ struct Arguments {
     /// Has clients produce to the ledger itself, and checks what its topics show.
     #[arg(long)]
     native: bool,
+    /// Runs on the hub, and not on the planner.
+    #[arg(long)]
+    hub: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -152,6 +155,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.native {
         scenario = scenario.with_native_topics();
+    }
+    if arguments.hub {
+        scenario = scenario.with_hub();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

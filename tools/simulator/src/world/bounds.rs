@@ -168,6 +168,14 @@ impl World<'_> {
             }
             Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
+            Step::Keys
+            | Step::Loan
+            | Step::Work
+            | Step::Supply
+            | Step::EarlyReturn
+            | Step::LateReturn
+            | Step::HubOutcomes
+            | Step::OwnOutcomes => return Ok(()),
             Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(name.epoch, bytes, limit_bytes, transactions);

@@ -72,7 +72,7 @@ impl Up {
         application.check_overflow()?;
         ChangeFeedConfig::of(self.change_feed.clone()).check_tables(application)?;
         let may_take_over = self.origin.resolve(None)?.may_take_over();
-        let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
+        let tuning = Tuning::default().with_lines(&self.tune)?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
         let (dir, _lock) = lock(&self.dir)?;

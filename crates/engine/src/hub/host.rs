@@ -1,0 +1,170 @@
+//! The hub's part in each epoch, on the engine's thread: it gathers the lanes' work and the owners'
+//! supplies for a [run](super::shared), and sends out what comes of that.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Step};
+
+use super::Product;
+use super::cells::LateReturn;
+use super::facts::Facts;
+use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
+use super::runner::SpareFrames;
+use super::shared::{self, Applied, Parcels, Run, Turnstile};
+use crate::Stop;
+use crate::context::Urgency;
+use crate::shard::Shard;
+
+#[derive(Default)]
+pub(super) struct Host {
+    /// The epochs that have transactions, until the hub has sent all that it owes for them.
+    epochs: BTreeMap<Epoch, Duty>,
+    turnstile: Turnstile,
+    tickets: u64,
+    spares: SpareFrames,
+}
+
+struct Duty {
+    facts: Facts,
+    /// The lanes that have transactions.
+    lanes: Vec<LaneId>,
+    /// First their work and every shard's supply, and then the answers of a round.
+    awaited: Option<Awaited>,
+    has_begun: bool,
+    /// During a round, the run and the shards that it has asked.
+    paused: Option<(Box<Run>, Vec<ShardId>)>,
+    /// How many late returns each shard has been sent, and how many bodies of outcomes each lane.
+    returns: Vec<u32>,
+    outcomes: BTreeMap<LaneId, u32>,
+}
+
+impl Host {
+    /// The next epoch has transactions in these lanes.
+    pub fn handle_facts(
+        &mut self,
+        facts: Facts,
+        lanes: Vec<LaneId>,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) {
+        let (layout, this) = (shard.context.layout(), shard.context.shard().0);
+        let work = lanes.iter().map(|lane| name(facts.epoch, Step::Work, lane.0, this));
+        let supplies = layout.all_shards().map(|it| name(facts.epoch, Step::Supply, it.0, this));
+        let duty = Duty {
+            facts,
+            returns: vec![0; layout.shards.into()],
+            awaited: Some(mail.expect(work.chain(supplies), shard)),
+            lanes,
+            has_begun: false,
+            paused: None,
+            outcomes: BTreeMap::new(),
+        };
+        self.epochs.insert(facts.epoch, duty);
+    }
+
+    pub fn is_done_with(&self, epoch: Epoch) -> bool {
+        !self.epochs.contains_key(&epoch)
+    }
+
+    /// Work or supplies may have come for an epoch.
+    pub fn handle_payloads(
+        &mut self,
+        epoch: Epoch,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        // Tickets go out in the order of the epochs.
+        let waits = self.epochs.range(..epoch).next_back().is_some_and(|(_, it)| !it.has_begun);
+        let Some(duty) = self.epochs.get_mut(&epoch).filter(|_| !waits) else { return Ok(()) };
+        let Some(mut payloads) = mail.collect(&mut duty.awaited, shard)? else { return Ok(()) };
+        let layout = shard.context.layout();
+        let (ranges, each) =
+            (usize::from(layout.ranges()), usize::from(layout.ranges() / layout.shards));
+        let lanes = if duty.has_begun { 0 } else { duty.lanes.len() };
+        let supplies = payloads.split_off(lanes);
+        supplies.iter().all(|pieces| pieces.len() == each).then_some(()).ok_or(MISSHAPEN)?;
+        let supplies = supplies.into_iter().flatten();
+        if let Some((run, shards)) = duty.paused.take() {
+            let first_ranges = shards.iter().map(|it| usize::from(it.0) * each);
+            let answers = Vec::from_iter(first_ranges.flat_map(|it| it..it + each).zip(supplies));
+            shard.context.spawn_guarded(epoch, Urgency::Serial, move |setup, guard| {
+                Ok(run.resume(&answers, setup, guard)?.into())
+            });
+            return Ok(());
+        }
+        duty.has_begun = true;
+        shard.context.trace(epoch).borrowed = Some(shard.context.now);
+        let of_lane =
+            |(&lane, pieces): (&LaneId, Pieces)| pieces.into_iter().map(move |it| (lane, it));
+        let work = duty.lanes.iter().zip(payloads).flat_map(of_lane);
+        let work = Vec::from_iter(work.filter(|(_, piece)| !piece.is_empty()));
+        let facts = duty.facts;
+        mail.news.extend(self.epochs.range(epoch.next()..).next().map(|(&later, _)| later));
+        if work.is_empty() {
+            let parcels = Parcels::new(Vec::new(), vec![LateReturn::default(); ranges], 0);
+            return self.send(epoch, parcels, None, mail, shard);
+        }
+        let (turn, spares) = ((self.turnstile.clone(), self.tickets), self.spares.clone());
+        let supplies = supplies.collect();
+        self.tickets += 1;
+        shard.context.spawn_guarded(epoch, Urgency::Serial, move |setup, guard| {
+            Ok(shared::begin((setup, guard), (facts, spares), turn, (work, supplies))?.into())
+        });
+        Ok(())
+    }
+
+    /// A run's thread has gone on with the next, so another finishes this one.
+    pub fn handle_applied(epoch: Epoch, applied: Applied, shard: &mut Shard) {
+        shard.context.spawn(epoch, Urgency::OldestFirst, move |setup| {
+            Ok(Product::Finished(applied.finish(setup)).into())
+        });
+    }
+
+    /// Sends what a run has made. If it has only `paused`, the shards that get anything must answer.
+    pub fn send(
+        &mut self,
+        epoch: Epoch,
+        Parcels { outcomes, returns, ran }: Parcels,
+        paused: Option<Box<Run>>,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let duty = self.epochs.get_mut(&epoch).expect("the hub owes something for the epoch");
+        let (from, mut answers) = (shard.context.shard().0, Vec::new());
+        let trace = shard.context.trace(epoch);
+        trace.largest_group = ran as u32;
+        if paused.is_some() {
+            *if outcomes.is_empty() { &mut trace.rounds } else { &mut trace.later_slices } += 1;
+        }
+        let each = returns.len() / duty.returns.len();
+        for ((to, sent), returns) in (0..).zip(&mut duty.returns).zip(returns.chunks(each)) {
+            let mut pieces = Vec::from_iter(returns.iter().map(|(piece, _)| piece.clone()));
+            let late = Name { epoch, slice: *sent, step: Step::LateReturn, from, to };
+            if paused.is_some() {
+                if !returns.iter().any(|&(_, holds_any)| holds_any) {
+                    continue;
+                }
+                pieces.push(Bytes::new());
+                *sent += 1;
+                answers.push(Name { epoch, slice: *sent, step: Step::Supply, from: to, to: from });
+            }
+            mail.send(late, pieces, shard)?;
+        }
+        for (lane, outcomes, has_more) in outcomes {
+            let sent = duty.outcomes.entry(lane).or_default();
+            let name = Name { epoch, slice: *sent, step: Step::HubOutcomes, from, to: lane.0 };
+            let pieces = outcomes.into_pieces().into_iter().chain(has_more.then(Bytes::new));
+            mail.send(name, pieces.collect(), shard)?;
+            *sent += 1;
+        }
+        let Some(run) = paused else {
+            self.epochs.remove(&epoch);
+            return Ok(());
+        };
+        duty.paused = Some((run, answers.iter().map(|name| ShardId(name.from)).collect()));
+        duty.awaited = Some(mail.expect(answers, shard));
+        mail.news.insert(epoch);
+        Ok(())
+    }
+}

@@ -1,0 +1,446 @@
+//! One range's part in each epoch. It travels into jobs with its rows, and does there all that it can.
+//!
+//! ```text
+//! mark -> lend -> take the early returns -> settle
+//!              -> supply the hub
+//! ```
+//!
+//! Each step takes the epochs in order. What a step makes follows from the payloads alone, and not from
+//! how far the other steps have got.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_api::erased::{slot_of, table_of};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, Limits, Scan};
+
+use super::cells::{Cell, LateReturn, Lent, Mention, NO_SUCH_CELL, Source, Supplied};
+use super::facts::Facts;
+use super::mail::Pieces;
+use super::marks::{Marked, Marks, State};
+use crate::Setup;
+use crate::owner::rows::{Asker, Cold, RangeRows, RowHandle};
+
+/// Only for judging how much work some bytes of keys or rows are.
+const USUAL_ITEM_BYTES: usize = 16;
+
+/// What has come for a range.
+pub(super) enum Delivery {
+    /// The next epoch's keys, chunk by chunk, and clients' scans, each with its number on this shard.
+    Keys(Facts, Pieces, Vec<(usize, Scan)>),
+    /// An epoch's early returns. Every epoch has such a delivery.
+    Early(Epoch, Pieces),
+    /// An epoch's next late return, if it has transactions, and whether that is its last.
+    Late(Epoch, Option<Bytes>, bool),
+}
+
+/// What a range has made.
+pub(super) enum Made {
+    /// One for each chunk.
+    Loans(Pieces),
+    /// The shared rows, or what the hub has asked for.
+    Supply(Bytes),
+    /// The page of the client's scan with this number.
+    Page(usize, Vec<u8>),
+}
+
+pub(super) struct Lender {
+    slots: Range<u16>,
+    ranges: usize,
+    limits: Limits,
+    lent_epochs: u64,
+    marks: Marks,
+    unmarked: VecDeque<(Facts, Pieces)>,
+    scans: BTreeMap<Epoch, Vec<(usize, Scan)>>,
+    early: BTreeMap<Epoch, Pieces>,
+    late: BTreeMap<Epoch, (Option<Bytes>, bool)>,
+    /// The last epoch that has passed each step.
+    marked: Epoch,
+    lent: Epoch,
+    returned: Epoch,
+    supplied: Epoch,
+    pub settled: Epoch,
+    /// How far the rows of the next epoch to be lent have been read.
+    reading: Reading,
+    /// What the hub has asked for in the next epoch to settle.
+    answering: Option<Answer>,
+    pub made: Vec<(Epoch, Made)>,
+}
+
+/// Progress through some rows, of which only the first few fit into a payload.
+#[derive(Default)]
+struct Reading {
+    next: usize,
+    spent_bytes: usize,
+    /// Whether it waits for the state store.
+    is_cold: bool,
+}
+
+struct Answer {
+    keys: Vec<(Bytes, RowHandle)>,
+    most_bytes: usize,
+    reading: Reading,
+    rows: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+enum Task {
+    Mark,
+    Lend,
+    TakeEarly,
+    Supply,
+    Scan,
+    Answer,
+    TakeLate,
+}
+
+impl Lender {
+    pub fn new(setup: &Setup, slots: Range<u16>, settled: Epoch) -> Lender {
+        Lender {
+            marks: Marks::new(slots.clone(), setup.ledger),
+            slots,
+            ranges: setup.layout.ranges().into(),
+            limits: setup.layout.limits,
+            lent_epochs: setup.layout.lent_epochs.into(),
+            unmarked: VecDeque::new(),
+            scans: BTreeMap::new(),
+            early: BTreeMap::new(),
+            late: BTreeMap::new(),
+            marked: settled,
+            lent: settled,
+            returned: settled,
+            supplied: settled,
+            settled,
+            reading: Reading::default(),
+            answering: None,
+            made: Vec::new(),
+        }
+    }
+
+    pub fn deliver(&mut self, delivery: Delivery) {
+        match delivery {
+            Delivery::Keys(facts, pieces, scans) => {
+                self.scans.extend((!scans.is_empty()).then_some((facts.epoch, scans)));
+                self.unmarked.push_back((facts, pieces));
+            }
+            Delivery::Early(epoch, pieces) => _ = self.early.insert(epoch, pieces),
+            Delivery::Late(epoch, piece, is_last) => _ = self.late.insert(epoch, (piece, is_last)),
+        }
+    }
+
+    /// Goes on with the rows that it has waited for, once `are_fetched` says that their epoch has them.
+    pub fn review_fetches(&mut self, are_fetched: impl Fn(Epoch) -> bool) {
+        self.reading.is_cold = self.reading.is_cold && !are_fetched(self.lent.next());
+        if let Some(Answer { reading, .. }) = &mut self.answering {
+            reading.is_cold = reading.is_cold && !are_fetched(self.settled.next());
+        }
+    }
+
+    /// About how many rows it could work on now. `None` if it has nothing to do.
+    pub fn pending_rows(&self) -> Option<usize> {
+        let bytes = |pieces: &Pieces| pieces.iter().map(Bytes::len).sum::<usize>();
+        let unmarked: usize = self.unmarked.iter().map(|(_, pieces)| bytes(pieces)).sum();
+        let cells = |epoch: Epoch| self.marks.of(epoch.next()).cells.len();
+        let rows = match self.next_task()? {
+            Task::Mark => 0,
+            Task::Lend => cells(self.lent),
+            // Storing goes with what frees the window, and these two only copy.
+            Task::TakeEarly => cells(self.returned) / 4,
+            Task::Supply => cells(self.supplied) / 4,
+            Task::Scan => 64 * self.scans[&self.settled.next()].len(),
+            Task::Answer => self.answering.as_ref().map_or(0, |answer| answer.keys.len()),
+            Task::TakeLate => {
+                let (piece, _) = &self.late[&self.settled.next()];
+                cells(self.settled).max(piece.as_ref().map_or(0, Bytes::len) / USUAL_ITEM_BYTES)
+            }
+        };
+        Some(rows + unmarked / USUAL_ITEM_BYTES)
+    }
+
+    /// The most pressing step that it can take.
+    fn next_task(&self) -> Option<Task> {
+        let oldest = self.settled.next();
+        let overtakes = planted!("a-loan-overtakes-the-window");
+        let may_lend = |epoch| self.marks.of(epoch).facts.lent_after.minus(overtakes.into());
+        if self.supplied < self.lent && self.supplied <= self.returned {
+            Some(Task::Supply)
+        } else if self.returned < self.lent && self.early.contains_key(&self.returned.next()) {
+            Some(Task::TakeEarly)
+        } else if self.lent < self.marked
+            && may_lend(self.lent.next()) <= self.settled
+            && !self.reading.is_cold
+        {
+            Some(Task::Lend)
+        } else if oldest <= self.marked && self.scans.contains_key(&oldest) {
+            Some(Task::Scan)
+        } else if self.answering.as_ref().is_some_and(|answer| !answer.reading.is_cold) {
+            Some(Task::Answer)
+        } else if oldest <= self.returned.min(self.supplied)
+            && self.late.contains_key(&oldest)
+            && self.answering.is_none()
+        {
+            Some(Task::TakeLate)
+        } else {
+            (!self.unmarked.is_empty()).then_some(Task::Mark)
+        }
+    }
+
+    /// Takes steps until it must wait, or has lent rows that a lane waits for.
+    pub fn work(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
+        while let Some(task) = self.next_task() {
+            let has_lent = || self.made.iter().any(|(_, made)| matches!(made, Made::Loans(_)));
+            match task {
+                Task::Mark | Task::TakeLate if has_lent() => break,
+                Task::Mark => self.mark(rows)?,
+                Task::Lend => self.lend(rows),
+                Task::TakeEarly => self.take_early()?,
+                Task::Supply => self.supply(),
+                Task::Scan => self.scan(rows),
+                Task::Answer => self.answer(rows),
+                Task::TakeLate => self.take_late(rows)?,
+            }
+        }
+        let last_needed = self.supplied.next().minus(self.lent_epochs);
+        self.marks.forget(last_needed.min(self.settled), self.limits.slice_bytes / self.ranges);
+        Ok(())
+    }
+
+    /// What the rows that an epoch lends from here may take.
+    fn loan_bytes(&self, Marked { facts, uses, .. }: &Marked) -> usize {
+        self.limits.loan_bytes(uses.len(), facts.keys, self.ranges)
+    }
+
+    fn mark(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
+        let (facts, pieces) = self.unmarked.pop_front().expect("an epoch waits to be marked");
+        self.marks.mark(facts, &pieces)?;
+        self.marked = facts.epoch;
+        let most_bytes = self.loan_bytes(self.marks.of(facts.epoch));
+        let Marked { keys, cells, handles, .. } = self.marks.of_mut(facts.epoch);
+        let unread = cells.iter().zip(handles).filter(|(mark, _)| mark.state == State::Unread);
+        let unread = unread.map(|(mark, handle)| (mark.key(keys), handle));
+        rows.find(facts.epoch, unread, most_bytes / cells.len().max(1));
+        Ok(())
+    }
+
+    fn lend(&mut self, rows: &mut RangeRows) {
+        let epoch = self.lent.next();
+        let most_bytes = self.loan_bytes(self.marks.of(epoch));
+        let marked = self.marks.of_mut(epoch);
+        self.reading.is_cold = marked.read(rows, &mut self.reading, most_bytes).is_err();
+        if !self.reading.is_cold {
+            self.made.push((epoch, Made::Loans(marked.write_loans())));
+            (self.lent, self.reading) = (epoch, Reading::default());
+        }
+    }
+
+    fn take_early(&mut self) -> Result<(), Malformed> {
+        self.returned = self.returned.next();
+        let Marked { cells, rows, .. } = self.marks.of_mut(self.returned);
+        for piece in self.early.remove(&self.returned).expect("they have come") {
+            let mut reader = Reader(&piece);
+            while !reader.is_empty() {
+                let Mention { cell, row } = Mention::read(&mut reader)?;
+                let mark = cells.get_mut(cell as usize).filter(|it| it.state == State::Read);
+                let mark = mark.ok_or(NO_SUCH_CELL)?;
+                match row {
+                    Some(row) => mark.set_row(row, State::Changed, rows),
+                    None => mark.state = State::Passed,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn supply(&mut self) {
+        self.supplied = self.supplied.next();
+        let Marked { facts, keys, cells, rows, .. } = self.marks.of(self.supplied);
+        let mut out = Vec::with_capacity(4 * cells.len() + 8);
+        out.put_count(cells.len());
+        for (cell, mark) in (0..).zip(cells).filter(|(_, mark)| mark.is_shared()) {
+            let source = match mark.state {
+                State::Withheld => Source::Withheld,
+                State::Inherited => {
+                    let (epochs_ago, cell) = (mark.written_epochs_ago, mark.written_cell);
+                    let earlier = self.marks.of(facts.epoch.minus(epochs_ago.into()));
+                    let writer = &earlier.cells[cell as usize];
+                    let is_passed = writer.state == State::Passed
+                        && !planted!("a-passed-row-is-supplied-as-it-was-lent");
+                    match writer.is_shared() || is_passed {
+                        true => Source::Kept { epochs_ago, cell },
+                        false => Source::Here(writer.row(&earlier.rows)),
+                    }
+                }
+                _ => Source::Here(mark.row(rows)),
+            };
+            Supplied { cell, table: table_of(mark.key(keys)), source }.write(&mut out);
+        }
+        self.made.push((facts.epoch, Made::Supply(out.into())));
+    }
+
+    /// An epoch's scans come before all its transactions in the serial order.
+    fn scan(&mut self, rows: &mut RangeRows) {
+        let Facts { epoch, time, .. } = self.marks.of(self.settled.next()).facts;
+        let scans = self.scans.remove(&epoch).expect("the oldest epoch has scans");
+        let numbers = Vec::from_iter(scans.iter().map(|&(number, _)| number));
+        let pages = rows.scan((epoch, time), Asker::Client, scans);
+        for (number, page) in numbers.into_iter().zip(pages) {
+            self.made.extend(page.map(|page| (epoch, Made::Page(number, page))));
+        }
+    }
+
+    /// Stores what the oldest epoch has written so far. It has then settled, or the hub asks for rows.
+    fn take_late(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
+        let epoch = self.settled.next();
+        let (piece, is_last) = self.late.remove(&epoch).expect("it has come");
+        let marked = self.marks.of_mut(epoch);
+        if let Some(piece) = piece {
+            let late = LateReturn::read(&piece)?;
+            marked.store(late.by_cell, rows)?;
+            let (mut reader, mut by_key) = (Reader(late.by_key), Vec::new());
+            while !reader.is_empty() {
+                let key = read_key(&mut reader, &self.slots)?;
+                by_key.push((key, RowHandle::default(), reader.optional()?));
+            }
+            rows.write(epoch, by_key.into_iter());
+            let (mut reader, mut keys) = (Reader(late.asked), Vec::new());
+            while !reader.is_empty() {
+                let key = piece.slice_ref(read_key(&mut reader, &self.slots)?);
+                keys.push((key, RowHandle::default()));
+            }
+            if !is_last {
+                let row_bytes = late.most_bytes / keys.len().max(1);
+                rows.find(epoch, keys.iter_mut().map(|(key, it)| (&key[..], it)), row_bytes);
+                let (most_bytes, reading) = (late.most_bytes, Reading::default());
+                self.answering = Some(Answer { keys, most_bytes, reading, rows: Vec::new() });
+            }
+        }
+        if is_last {
+            if marked.facts.boundary.is_checkpoint() {
+                rows.save(epoch);
+            }
+            self.settled = epoch;
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, rows: &mut RangeRows) {
+        let Facts { epoch, time, .. } = self.marks.of(self.settled.next()).facts;
+        let Some(Answer { keys, most_bytes, reading, rows: out }) = &mut self.answering else {
+            return;
+        };
+        let unread = keys[reading.next..].iter_mut().map(|(key, handle)| (&key[..], handle));
+        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes);
+        let read = rows.read((epoch, time), unread, room_bytes, |_, row| {
+            out.put_optional(row);
+            reading.next += 1;
+            reading.spent_bytes += row.map_or(0, <[u8]>::len);
+            reading.spent_bytes < *most_bytes
+        });
+        reading.is_cold = read.is_err();
+        if let Some(answer) = self.answering.take_if(|answer| !answer.reading.is_cold) {
+            self.made.push((epoch, Made::Supply(answer.rows.into())));
+        }
+    }
+}
+
+fn read_key<'a>(reader: &mut Reader<'a>, slots: &Range<u16>) -> Result<&'a [u8], Malformed> {
+    let key = Some(reader.stored_key()?).filter(|key| slots.contains(&slot_of(key)));
+    key.ok_or(Malformed("a key has come to another range"))
+}
+
+impl Marked {
+    /// Reads the rows that no earlier epoch has, until their copies take `most_bytes`. The rest are withheld.
+    fn read(
+        &mut self,
+        store: &mut RangeRows,
+        reading: &mut Reading,
+        most_bytes: usize,
+    ) -> Result<(), Cold> {
+        let Marked { facts, keys, cells, handles, chunk_ends, rows, .. } = self;
+        // The store looks ahead in the keys, while their marks change.
+        let marks = std::cell::Cell::from_mut(&mut cells[reading.next..]).as_slice_of_cells();
+        let is_unread = |mark: &std::cell::Cell<_>| Marked::is_unread(mark.get());
+        let unread = marks.iter().zip(&mut handles[reading.next..]).filter(|it| is_unread(it.0));
+        let unread = unread.map(|(mark, handle)| (mark.get().key(keys), handle));
+        let mut to_fill = marks.iter().filter(|mark| is_unread(mark));
+        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes);
+        store
+            .read((facts.epoch, facts.time), unread, room_bytes, |_, row| {
+                let place = to_fill.next().expect("each row that is read has a cell");
+                let mut mark = place.get();
+                mark.set_row(row, State::Read, rows);
+                place.set(mark);
+                let copies =
+                    if mark.may_write { 1 } else { chunk_ends.len().min(mark.uses.into()) };
+                reading.spent_bytes += copies * row.map_or(0, <[u8]>::len);
+                reading.spent_bytes < most_bytes || planted!("the-hub-is-lent-every-row")
+            })
+            .inspect_err(|_| {
+                reading.next += marks.iter().take_while(|mark| !is_unread(mark)).count();
+            })?;
+        if reading.spent_bytes >= most_bytes {
+            let unread = cells.iter_mut().filter(|mark| mark.state == State::Unread);
+            unread.for_each(|mark| mark.state = State::Withheld);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn is_unread(mark: super::marks::Mark) -> bool {
+        mark.state == State::Unread
+    }
+
+    fn write_loans(&mut self) -> Pieces {
+        let mut out = Vec::with_capacity(self.rows.len() + 4 * self.uses.len());
+        let (mut ends, mut first_use, mut copies) = (Vec::new(), 0, 0);
+        for &end in &self.chunk_ends {
+            let earlier_copies = copies;
+            for &cell in &self.uses[first_use..end as usize] {
+                let mark = &mut self.cells[cell as usize];
+                let lent = match mark.may_write {
+                    _ if mark.is_shared() => Lent::Shared(cell),
+                    true => Lent::Own(cell, mark.row(&self.rows)),
+                    false if mark.copies_before > earlier_copies => {
+                        Lent::Again(mark.copies_before - earlier_copies - 1)
+                    }
+                    false => {
+                        copies += 1;
+                        mark.copies_before = copies;
+                        Lent::Copy(cell, mark.row(&self.rows))
+                    }
+                };
+                lent.write(&mut out);
+            }
+            first_use = end as usize;
+            ends.push(out.len());
+        }
+        let (all, mut start) = (Bytes::from(out), 0);
+        ends.into_iter().map(|end| all.slice(std::mem::replace(&mut start, end)..end)).collect()
+    }
+
+    /// Stores the rows that lanes have changed, unless it has before, and those that the hub returns by cell.
+    fn store(&mut self, by_cell: &[u8], store: &mut RangeRows) -> Result<(), Malformed> {
+        let Marked { facts, keys, cells, handles, rows, are_early_rows_stored, .. } = self;
+        if !std::mem::replace(are_early_rows_stored, true) {
+            let changed = cells.iter().zip(&*handles).filter(|it| it.0.state == State::Changed);
+            let changed = changed.map(|(mark, &handle)| (mark.key(keys), handle, mark.row(rows)));
+            store.write(facts.epoch, changed);
+        }
+        let (mut reader, mut outcome) = (Reader(by_cell), Ok(()));
+        let mut next = || {
+            let cell = reader.number::<Cell>()? as usize;
+            let mark = cells.get(cell).ok_or(NO_SUCH_CELL)?;
+            Ok(((mark.key(keys), handles[cell], reader.optional()?), reader.is_empty()))
+        };
+        let mut is_over = by_cell.is_empty();
+        let returned = std::iter::from_fn(|| {
+            let row;
+            (row, is_over) = (!is_over).then(&mut next)?.map_err(|it| outcome = Err(it)).ok()?;
+            Some(row)
+        });
+        store.write(facts.epoch, returned.fuse());
+        outcome
+    }
+}

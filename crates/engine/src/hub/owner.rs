@@ -1,0 +1,287 @@
+//! An owner's part in each epoch, on the engine's thread: it deals payloads out to its ranges, gives those
+//! that have work to jobs, and joins what they make. It never looks at a key or a row.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::{Epoch, LaneId, Name, RangeId, Scan, Step};
+
+use super::facts::Facts;
+use super::lender::{Delivery, Lender, Made};
+use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, deal, name};
+use super::{Product, take_all};
+use crate::context::Urgency;
+use crate::owner::rows::LentRange;
+use crate::owner::scans::Scans;
+use crate::shard::Shard;
+use crate::{Fetched, Stop};
+
+pub(super) struct Owner {
+    ranges: Vec<Home>,
+    /// The last epoch whose keys the ranges have been given.
+    admitted: Epoch,
+    /// The last epoch that they have all settled.
+    pub settled: Epoch,
+    epochs: BTreeMap<Epoch, Owed>,
+    pub scans: Scans,
+}
+
+/// What stays of a range while it is in a job.
+struct Home {
+    id: RangeId,
+    lender: Option<Box<Lender>>,
+    inbox: Vec<Delivery>,
+    settled: Epoch,
+}
+
+/// A range on its way into a job, or back.
+pub(crate) struct Travelling {
+    index: usize,
+    lender: Box<Lender>,
+    rows: LentRange,
+}
+
+/// One epoch, from when its keys are here until it has settled.
+struct Owed {
+    facts: Facts,
+    /// The lanes that have keys here, each with its number of chunks.
+    borrowers: Vec<(LaneId, usize)>,
+    /// For each range, until the epoch is admitted.
+    keys: Vec<Delivery>,
+    /// What each range has made of the payloads that are being joined.
+    loans: Vec<Option<Pieces>>,
+    supplies: Vec<Option<Bytes>>,
+    /// The number of the next supply.
+    slice: u32,
+    early: Option<Awaited>,
+    late: Option<Awaited>,
+}
+
+impl Owner {
+    pub fn new(Shard { context, .. }: &Shard) -> Owner {
+        let settled = context.done;
+        let ranges = context.layout().ranges_of(context.shard()).map(|(id, slots)| {
+            let lender = Some(Box::new(Lender::new(&context.setup, slots, settled)));
+            Home { id, lender, inbox: Vec::new(), settled }
+        });
+        let (epochs, scans) = (BTreeMap::new(), Scans::default());
+        Owner { ranges: ranges.collect(), admitted: settled, settled, epochs, scans }
+    }
+
+    /// Takes each lane's keys for the next epoch, and their scans.
+    pub fn handle_keys(
+        &mut self,
+        facts: Facts,
+        (lanes, scans): (&[&[Bytes]], Vec<(LaneId, Scan)>),
+        shard: &Shard,
+    ) -> Result<(), Malformed> {
+        let count = self.ranges.len();
+        let (mut keys, mut borrowers) = (vec![Pieces::new(); count], Vec::new());
+        for (lane, pieces) in (0..).map(LaneId).zip(lanes).filter(|it| !it.1.is_empty()) {
+            deal(pieces, &mut keys)?;
+            borrowers.push((lane, pieces.len() / count));
+        }
+        self.scans.expect(facts.epoch, scans.iter().map(|&(lane, _)| lane));
+        let mut scans_of = vec![Vec::new(); count];
+        for (number, (_, scan)) in scans.into_iter().enumerate() {
+            let setup = &shard.context.setup;
+            let range = setup.can_scan(&scan).then(|| setup.layout.range_of(&scan.start));
+            let index = self.ranges.iter().position(|home| Some(home.id) == range);
+            scans_of[index.ok_or(Malformed("a scan is not for this shard"))?].push((number, scan));
+        }
+        let keys = keys.into_iter().zip(scans_of);
+        let owed = Owed {
+            facts,
+            borrowers,
+            keys: keys.map(|(keys, scans)| Delivery::Keys(facts, keys, scans)).collect(),
+            loans: vec![None; count],
+            supplies: vec![None; count],
+            slice: 0,
+            early: None,
+            late: None,
+        };
+        self.epochs.insert(facts.epoch, owed);
+        Ok(())
+    }
+
+    /// Returns may have come for an epoch.
+    pub fn handle_payloads(
+        &mut self,
+        epoch: Epoch,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Malformed> {
+        let Some(owed) = self.epochs.get_mut(&epoch) else { return Ok(()) };
+        if let Some(lanes) = mail.collect(&mut owed.early, shard)? {
+            let mut early = vec![Pieces::new(); self.ranges.len()];
+            lanes.iter().try_for_each(|pieces| deal(pieces, &mut early))?;
+            for (home, pieces) in self.ranges.iter_mut().zip(early) {
+                home.inbox.push(Delivery::Early(epoch, pieces));
+            }
+        }
+        if let Some(mut pieces) = mail.collect(&mut owed.late, shard)?.and_then(|mut it| it.pop()) {
+            // The hub adds an empty piece if it asks for rows.
+            let is_last = pieces.pop_if(|last| last.is_empty()).is_none();
+            (pieces.len() == self.ranges.len()).then_some(()).ok_or(MISSHAPEN)?;
+            for (home, piece) in self.ranges.iter_mut().zip(pieces) {
+                home.inbox.push(Delivery::Late(epoch, Some(piece), is_last));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the ranges to work that can, and says whether there was anything to do.
+    pub fn step(&mut self, mail: &mut Mail, shard: &mut Shard) -> Result<bool, Stop> {
+        if shard.rows.make_room(&mut shard.context) {
+            return Ok(true);
+        }
+        if shard.rows.wants_all_home(&shard.context) {
+            return Ok(false);
+        }
+        while self.admit(shard) {}
+        let rows_per_job = shard.context.settings().rows_per_job;
+        let (mut group, mut group_rows, mut has_spawned) = (Vec::new(), 0, false);
+        for (index, home) in self.ranges.iter_mut().enumerate() {
+            let Some(lender) = &mut home.lender else { continue };
+            home.inbox.drain(..).for_each(|delivery| lender.deliver(delivery));
+            lender.review_fetches(|epoch| shard.rows.are_fetched(epoch));
+            let Some(pending_rows) = lender.pending_rows() else { continue };
+            let lender = home.lender.take().expect("it was here just now");
+            let rows = shard.rows.take(home.id).expect("rows travel only with their lender");
+            group.push(Travelling { index, lender, rows });
+            group_rows += pending_rows;
+            if group_rows >= rows_per_job {
+                spawn(std::mem::take(&mut group), shard);
+                (group_rows, has_spawned) = (0, true);
+            }
+        }
+        if group.is_empty() {
+            return Ok(has_spawned);
+        }
+        // So little is done in less time than it takes to wake a thread for it.
+        if group_rows < rows_per_job / 4 {
+            work(&mut group)?;
+            self.handle_back(group, mail, shard)?;
+        } else {
+            spawn(group, shard);
+        }
+        Ok(true)
+    }
+
+    /// Gives the ranges the next epoch's keys, and says whether it could.
+    fn admit(&mut self, Shard { context, rows, .. }: &Shard) -> bool {
+        let epoch = self.admitted.next();
+        let Some(owed) = self.epochs.get_mut(&epoch) else { return false };
+        if context.builds.cut.is_some_and(|cut| epoch > cut)
+            || rows.need_room(context)
+            || rows.must_await_store(context)
+            || context.awaits_uploads
+        {
+            return false;
+        }
+        for (home, keys) in self.ranges.iter_mut().zip(owed.keys.drain(..)) {
+            home.inbox.push(keys);
+            if owed.facts.transactions == 0 {
+                home.inbox.push(Delivery::Late(epoch, None, true));
+            }
+            if owed.borrowers.is_empty() {
+                home.inbox.push(Delivery::Early(epoch, Pieces::new()));
+            }
+        }
+        self.admitted = epoch;
+        true
+    }
+
+    /// Some ranges have done what they could.
+    pub fn handle_back(
+        &mut self,
+        group: Vec<Travelling>,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        for Travelling { index, mut lender, rows } in group {
+            shard.put_back(rows);
+            for (epoch, made) in lender.made.drain(..) {
+                let owed = self.epochs.get_mut(&epoch).expect("an epoch stays until it settles");
+                match made {
+                    Made::Loans(loans) => owed.handle_loans(index, loans, mail, shard)?,
+                    Made::Supply(supply) => owed.handle_supply(index, supply, mail, shard)?,
+                    Made::Page(number, page) => {
+                        self.scans.handle_page((epoch, number), page, shard)?
+                    }
+                }
+            }
+            let home = &mut self.ranges[index];
+            (home.settled, home.lender) = (lender.settled, Some(lender));
+        }
+        self.settled = self.ranges.iter().map(|home| home.settled).min().unwrap_or(self.settled);
+        while let Some(owed) = self.epochs.first_entry().filter(|it| *it.key() <= self.settled) {
+            shard.context.trace(owed.remove_entry().0).returned = Some(shard.context.now);
+        }
+        Ok(())
+    }
+
+    /// The state store has read rows, or a page.
+    pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
+        let Some(page) = shard.rows.fill(fetched) else { return Ok(()) };
+        self.scans.handle_page((page.epoch, page.index), page.bytes, shard)
+    }
+}
+
+fn spawn(mut group: Vec<Travelling>, shard: &mut Shard) {
+    // No range can settle beyond this epoch's end before the job is back.
+    let epoch = group.iter().map(|range| range.lender.settled.next()).min();
+    shard.context.spawn(epoch.expect("a job has a range"), Urgency::OldestFirst, move |_| {
+        work(&mut group)?;
+        Ok(Product::Ranges(group).into())
+    });
+}
+
+fn work(group: &mut [Travelling]) -> Result<(), Malformed> {
+    group.iter_mut().try_for_each(|range| range.lender.work(&mut range.rows.lock()))
+}
+
+impl Owed {
+    /// Takes one range's loans. With the last, each lane gets its own.
+    fn handle_loans(
+        &mut self,
+        range: usize,
+        loans: Pieces,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.loans[range] = Some(loans);
+        let Some(by_range) = take_all(&mut self.loans) else { return Ok(()) };
+        let (epoch, this) = (self.facts.epoch, shard.context.shard().0);
+        shard.context.trace(epoch).lent = Some(shard.context.now);
+        let mut chunks = 0..;
+        for &(lane, count) in &self.borrowers {
+            let of_chunk = |chunk: usize| by_range.iter().map(move |loans| loans[chunk].clone());
+            let pieces = chunks.by_ref().take(count).flat_map(of_chunk).collect();
+            mail.send(name(epoch, Step::Loan, this, lane.0), pieces, shard)?;
+        }
+        let returns = self.borrowers.iter().map(|it| name(epoch, Step::EarlyReturn, it.0.0, this));
+        self.early = (!self.borrowers.is_empty()).then(|| mail.expect(returns, shard));
+        Ok(())
+    }
+
+    /// Takes one range's supply. With the last, the hub gets them all.
+    fn handle_supply(
+        &mut self,
+        range: usize,
+        supply: Bytes,
+        mail: &mut Mail,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.supplies[range] = Some(supply);
+        let pieces = take_all(&mut self.supplies).filter(|_| self.facts.transactions > 0);
+        let Some(pieces) = pieces else { return Ok(()) };
+        let (this, hub) = (shard.context.shard().0, shard.context.layout().hub().0);
+        let (epoch, slice) = (self.facts.epoch, self.slice);
+        mail.send(Name { epoch, slice, step: Step::Supply, from: this, to: hub }, pieces, shard)?;
+        let late = Name { epoch, slice, step: Step::LateReturn, from: hub, to: this };
+        (self.late, self.slice) = (Some(mail.expect([late], shard)), slice + 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,260 @@
+//! A slice: some of the hub's transactions in one frame, and where its rows belong.
+//!
+//! Nearly every epoch is one slice, whose rows have come by their cells. Later ones name theirs by key.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use ledgerline_api::erased::{Slot, table_of};
+use ledgerline_protocol::LaneId;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::cells::{Cell, LateReturn, Mention, NO_SUCH_CELL, Source, Supplied};
+use super::runner::{Opened, Runner};
+use crate::Setup;
+
+const NO_SLOT: Slot = Slot(u32::MAX);
+/// A later slice ends at about this many keys.
+const KEYS_PER_SLICE: usize = 1 << 16;
+
+/// All transactions that the hub has been passed in an epoch, in their serial order.
+#[derive(Default)]
+pub(super) struct Work {
+    pieces: Vec<(LaneId, Bytes)>,
+    /// Each transaction's piece, and where it starts there.
+    places: Vec<(u32, u32)>,
+    /// The lanes that have any, each with its own.
+    pub lanes: Vec<(LaneId, Range<usize>)>,
+}
+
+impl Work {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn open(&self, transaction: usize) -> Result<Opened<'_>, Malformed> {
+        let (piece, start) = self.places[transaction];
+        let (lane, piece) = &self.pieces[piece as usize];
+        Opened::read(*lane, &mut Reader(&piece[start as usize..]))
+    }
+
+    fn own(&self, transaction: usize, part: &[u8]) -> Bytes {
+        self.pieces[self.places[transaction].0 as usize].1.slice_ref(part)
+    }
+}
+
+pub(super) struct Slice {
+    /// How many of the epoch's transactions earlier slices have run.
+    pub first: usize,
+    pub runner: Runner,
+    /// The slot of each key of each transaction, and where each transaction's end.
+    uses: Vec<Slot>,
+    use_ends: Vec<u32>,
+    /// The slots that are yet to get their rows. It is only as long as it needs to be.
+    missing: Vec<bool>,
+    pub missing_count: usize,
+    homes: Homes,
+}
+
+/// What each slot stands for.
+enum Homes {
+    Cells {
+        of_slot: Vec<(u16, Cell)>,
+        /// The slots of all ranges' cells, and where each range's begin and the last one's end.
+        slots: Vec<Slot>,
+        starts: Vec<usize>,
+    },
+    Keys(Vec<Bytes>),
+}
+
+/// A slot whose row is as the hub left a cell in an earlier epoch.
+pub(super) struct Carried {
+    pub slot: Slot,
+    pub epochs_ago: u8,
+    pub range: u16,
+    pub cell: Cell,
+}
+
+impl Slice {
+    /// An epoch's first slice. It has all of the lanes' work, and a supply from each range.
+    pub fn load(
+        setup: &Setup,
+        mut runner: Runner,
+        pieces: Vec<(LaneId, Bytes)>,
+        supplies: &[Bytes],
+    ) -> Result<(Slice, Work, Vec<Carried>), Malformed> {
+        let (mut slots, mut starts, mut of_slot) = (Vec::new(), vec![0], Vec::new());
+        let (mut carried, mut withheld) = (Vec::new(), Vec::new());
+        let most_cells = runner.facts.keys;
+        slots.reserve(most_cells);
+        of_slot.reserve(most_cells);
+        for (range, supply) in (0..).zip(supplies) {
+            let (mut reader, start) = (Reader(supply), slots.len());
+            let end = start.checked_add(reader.number()?).filter(|&end| end <= most_cells);
+            slots.resize(end.ok_or(NO_SUCH_CELL)?, NO_SLOT);
+            starts.push(slots.len());
+            while !reader.is_empty() {
+                let Supplied { cell, table, source } = Supplied::read(&mut reader)?;
+                let slot =
+                    runner.add_row(table, if let Source::Here(row) = source { row } else { None });
+                *slots[start..].get_mut(cell as usize).ok_or(NO_SUCH_CELL)? = slot;
+                of_slot.push((range, cell));
+                match source {
+                    Source::Here(_) => {}
+                    Source::Kept { epochs_ago, cell } => {
+                        carried.push(Carried { slot, epochs_ago, range, cell });
+                    }
+                    Source::Withheld => withheld.push(slot),
+                }
+            }
+        }
+        let (mut uses, mut use_ends) = (Vec::with_capacity(most_cells), Vec::new());
+        let mut work = Work::default();
+        for (index, (lane, piece)) in (0..).zip(&pieces) {
+            let (mut reader, first) = (Reader(piece), work.len());
+            while !reader.is_empty() {
+                work.places.push((index, (piece.len() - reader.0.len()) as u32));
+                let (transaction, first_use) = (Opened::read(*lane, &mut reader)?, uses.len());
+                transaction.each_key(|key| {
+                    let Mention { cell, row } = Mention::read(&mut reader)?;
+                    let range = setup.layout.range_of(key).0;
+                    let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
+                    let slot = slots[cells].get_mut(cell as usize).ok_or(NO_SUCH_CELL)?;
+                    if *slot == NO_SLOT {
+                        *slot = runner.add_row(table_of(key), row.ok_or(NO_SUCH_CELL)?);
+                        of_slot.push((range, cell));
+                    }
+                    uses.push(*slot);
+                    Ok(())
+                })?;
+                runner.add(transaction, &uses[first_use..])?;
+                use_ends.push(uses.len() as u32);
+            }
+            match work.lanes.last_mut().filter(|(last, _)| last == lane) {
+                Some((_, own)) => own.end = work.places.len(),
+                None if first < work.places.len() => {
+                    work.lanes.push((*lane, first..work.places.len()))
+                }
+                None => {}
+            }
+        }
+        work.pieces = pieces;
+        let homes = Homes::Cells { of_slot, slots, starts };
+        let mut slice = Slice {
+            first: 0,
+            runner,
+            uses,
+            use_ends,
+            missing: Vec::new(),
+            missing_count: 0,
+            homes,
+        };
+        withheld.into_iter().for_each(|slot| slice.note_missing(slot));
+        Ok((slice, work, carried))
+    }
+
+    /// A later slice, of at least the first of these transactions. All its rows are missing.
+    pub fn cut(
+        setup: &Setup,
+        mut runner: Runner,
+        work: &Work,
+        transactions: Range<usize>,
+    ) -> Result<Slice, Malformed> {
+        let (mut keys, mut index) = (Vec::<Bytes>::new(), HashTable::<Slot>::new());
+        let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), transactions.start);
+        let hash = |key: &[u8]| xxh3_64_with_seed(key, setup.ledger);
+        for number in transactions {
+            let (transaction, first_use) = (work.open(number)?, uses.len());
+            transaction.each_key(|key| {
+                let key_of = |slot: &Slot| &keys[slot.0 as usize][..];
+                let entry = index.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
+                let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), None)).get();
+                if slot.0 as usize == keys.len() {
+                    keys.push(work.own(number, key));
+                }
+                uses.push(slot);
+                Ok(())
+            })?;
+            runner.add(transaction, &uses[first_use..])?;
+            use_ends.push(uses.len() as u32);
+            if uses.len() >= KEYS_PER_SLICE {
+                break;
+            }
+        }
+        let (missing, missing_count) = (vec![true; keys.len()], keys.len());
+        Ok(Slice {
+            first,
+            runner,
+            uses,
+            use_ends,
+            missing,
+            missing_count,
+            homes: Homes::Keys(keys),
+        })
+    }
+
+    /// How many keys its transactions declare.
+    pub fn keys(&self) -> usize {
+        self.uses.len()
+    }
+
+    /// The slots of one of its transactions.
+    pub fn slots_of(&self, transaction: usize) -> &[Slot] {
+        let start = transaction.checked_sub(1).map_or(0, |before| self.use_ends[before]);
+        &self.uses[start as usize..self.use_ends[transaction] as usize]
+    }
+
+    pub fn is_missing(&self, slot: Slot) -> bool {
+        self.missing.get(slot.0 as usize) == Some(&true)
+    }
+
+    pub fn note_missing(&mut self, slot: Slot) {
+        self.missing.resize(self.missing.len().max(slot.0 as usize + 1), false);
+        self.missing[slot.0 as usize] = true;
+        self.missing_count += 1;
+    }
+
+    /// Gives a missing slot its row.
+    pub fn fill(&mut self, slot: Slot, row: Option<&[u8]>) {
+        self.runner.set_row(slot, row);
+        self.missing[slot.0 as usize] = false;
+        self.missing_count -= 1;
+    }
+
+    /// The row that an epoch's only slice has left in a cell.
+    #[inline]
+    pub fn row_of(&self, range: u16, cell: Cell) -> Result<Option<&[u8]>, Malformed> {
+        let Homes::Cells { slots, starts, .. } = &self.homes else { return Err(NO_SUCH_CELL) };
+        let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
+        let slot = slots[cells].get(cell as usize).filter(|&&slot| slot != NO_SLOT);
+        Ok(self.runner.frame().row(*slot.ok_or(NO_SUCH_CELL)?))
+    }
+
+    /// The rows that it has changed, for each range.
+    pub fn returns(&self, Setup { layout, .. }: &Setup) -> Vec<LateReturn<Vec<u8>>> {
+        let mut returns = vec![LateReturn::<Vec<u8>>::default(); layout.ranges().into()];
+        let frame = self.runner.frame();
+        let changed = |(slot, _): &(Slot, _)| frame.is_changed(*slot);
+        match &self.homes {
+            Homes::Cells { of_slot, .. } => {
+                let usual_bytes = frame.produced_bytes() / 2 / returns.len();
+                returns.iter_mut().for_each(|late| late.by_cell.reserve(usual_bytes));
+                for (slot, &(range, cell)) in (0..).map(Slot).zip(of_slot).filter(changed) {
+                    let out = &mut returns[usize::from(range)].by_cell;
+                    out.put_number(cell.into());
+                    out.put_optional(frame.row(slot));
+                }
+            }
+            Homes::Keys(keys) => {
+                for (slot, key) in (0..).map(Slot).zip(keys).filter(|it| frame.is_changed(it.0)) {
+                    let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
+                    out.put_bytes(key);
+                    out.put_optional(frame.row(slot));
+                }
+            }
+        }
+        returns
+    }
+}

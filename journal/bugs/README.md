@@ -434,3 +434,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A node that was only paused could be given up](a-paused-node-was-given-up.md)
 - [A successor began with a hole in its topics, or could not begin at all](a-successor-with-a-hole.md)
 - [Half an emoji made a retry pass for a reused id](unread-member-makes-a-retry-reused.md)
+- [A follower that outlived its ledger copied, or halted, the next one in its place](follower-outlives-its-ledger.md)
+- [After a disaster just after a hotfix, no executable could take over](backup-runs-ahead-of-a-hotfix.md)
+- [Changed logic answered after the nodes were replaced, or the ledger was moved](changed-logic-passes-after-a-move.md)

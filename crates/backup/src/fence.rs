@@ -35,6 +35,13 @@ const STORE_CLOCK_SLACK_MS: u64 = 2_000;
 #[error("{0} no longer shows this backup; check its mount, or the route to its bucket")]
 pub(crate) struct Absent(pub String);
 
+/// The store of a backup's ledger has been given to another ledger.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} now holds another ledger than the backup; give that one a backup in an empty location"
+)]
+pub(crate) struct OtherLedger(pub String);
+
 /// A ledger must stop, because one of its backups is fenced.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
@@ -43,25 +50,33 @@ pub(crate) struct Absent(pub String);
      ever will, stop that backup's follower, and delete {report}"
 )]
 pub struct Replaced {
+    ledger: u64,
     url: String,
     report: String,
 }
 
 impl Replaced {
     /// That of the ledger in `store`, whose backup at `url` is fenced, and has its `report` at that path.
-    pub fn new(store: &CheckpointStore, url: &str, report: &str) -> Replaced {
-        Replaced { url: url.into(), report: store.files().locate_both(report) }
+    pub fn new((store, ledger): (&CheckpointStore, u64), url: &str, report: &str) -> Replaced {
+        Replaced { ledger, url: url.into(), report: store.files().locate_both(report) }
     }
 
     /// Halts that ledger and fails, as a supervisor may start it when its region returns. A ledger that
-    /// has ended is left alone.
+    /// has ended is left alone, and so is any other that the store holds by now, such as the heir.
     pub async fn halt(&self, store: &CheckpointStore) -> Result<()> {
-        if patiently(|| store.current_identity()).await?.configuration.has_ended {
+        let identity = patiently(|| store.current_identity()).await?;
+        if identity.ledger == self.ledger && identity.configuration.has_ended {
             tracing::info!("the ledger has ended, and its backup {} is fenced", self.url);
             return Ok(());
         }
         let reason = self.to_string();
-        patiently(|| store.halt(&reason)).await?;
+        let halt = || async {
+            match store.identity_in(0).await?.ledger == self.ledger {
+                true => store.halt(&reason).await.map(|()| true),
+                false => Ok(false),
+            }
+        };
+        ensure!(patiently(halt).await?, OtherLedger(store.url().into()));
         bail!("the ledger is halted: {reason}")
     }
 }

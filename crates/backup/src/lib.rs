@@ -14,6 +14,7 @@
 //! data/ topics/ their files, under the names that they have in the ledger's store
 //! documents/    the identity, configurations and verdicts, in bundles that are each stored twice
 //! settings.json the ledger's settings
+//! samples.json  its samples, on which a build is tried before it answers
 //! keep.json     for how long it keeps every moment
 //! renewals/     the last renewals of its lease
 //! lease*.json   the lease that binds the ledger's nodes, if any, and that it has ended

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, bail, ensure};
 use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{DataFile, Manifest};
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Checkpoint, Epoch};
 
 use crate::dating::Dating;
 use crate::points::PointName;
@@ -218,6 +218,16 @@ impl Backup {
         let is_last = head.after.epoch() == epoch;
         let configuration = if is_last { head.after.configuration } else { head.configuration };
         Ok(Route { epoch, time_ms, configuration, log, points })
+    }
+
+    /// Where the lanes stood at the end of a route, or of the chunk that holds that end.
+    pub(crate) async fn checkpoint_near(&self, route: &Route) -> Result<Checkpoint> {
+        Ok(match route.points.last().filter(|_| !route.needs_replay()) {
+            Some(&name) => self.point(name).await?.contents.manifest.checkpoint,
+            None => {
+                route.log.chunk_with(route.epoch, route.epoch).await?.head.after.checkpoint.clone()
+            }
+        })
     }
 
     /// The point at which a route starts.

@@ -48,13 +48,16 @@ pub(crate) struct Reach {
     /// The ledger's [settings](crate::settings), once a follower has read them.
     #[serde(default)]
     pub settings: Option<LedgerSettings>,
+    /// Whether a follower has copied the ledger's samples.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_samples: bool,
 }
 
 impl Reach {
     pub fn at(cursor: Cursor) -> Reach {
         let current_to_ms = cursor.true_to_ms();
         let (point, is_disputed, reported, settings) = Default::default();
-        Reach { cursor, current_to_ms, point, is_disputed, reported, settings }
+        Reach { cursor, current_to_ms, point, is_disputed, reported, settings, has_samples: false }
     }
 }
 

@@ -13,6 +13,7 @@ use ledgerline_protocol::{Build, Epoch};
 use serde::de::IgnoredAny;
 
 use crate::follow::keep::KEEP;
+use crate::follow::samples::SAMPLES;
 use crate::log::chunk_path;
 use crate::points::{INDEXES_AT_ONCE, POINTS, PointName, documents_paths};
 use crate::settings::SETTINGS;
@@ -25,8 +26,8 @@ const RIVAL_POINTS: usize = 4;
 /// A follower takes less than this from one copy of a document to the other.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
 /// How the paths begin of the documents that a follower writes before a point or a chunk names them.
-const WRITTEN_BEFORE_NAMED: [&str; 8] =
-    [ROOT, POINTS, "documents/", STRETCHES, REACHES, SETTINGS, STANDING, KEEP];
+const WRITTEN_BEFORE_NAMED: [&str; 9] =
+    [ROOT, POINTS, "documents/", STRETCHES, REACHES, SETTINGS, STANDING, KEEP, SAMPLES];
 
 /// What reading a whole backup has shown.
 #[derive(Default)]
@@ -116,6 +117,10 @@ impl Check<'_> {
                 self.demand_both(&reach_path(number))?;
             }
             let reach = backup.files.read::<Reach>(&reach_path(number)).await;
+            if reach.as_ref().is_ok_and(|reach| reach.has_samples) {
+                self.demand_both(SAMPLES)?;
+                self.note(backup.files.read::<IgnoredAny>(SAMPLES).await.map_err(Into::into))?;
+            }
             if used.contains(&number) || reach.is_ok() {
                 let named = self.note(reach.map_err(Into::into))?.and_then(|reach| reach.point);
                 let named = backup.fence().map(|fence| fence.point).or(named);

@@ -63,6 +63,17 @@ impl KnownBuilds {
         self.hotfix == Some(start.build) || Some(start.since) <= self.accepted_at
     }
 
+    /// Whether this build may have been allowed other logic than the one before it. Only the last
+    /// hotfix is remembered, so that goes for every former build too.
+    pub fn may_differ(&self, build: Build) -> bool {
+        self.hotfix == Some(build) || self.former.contains(&build)
+    }
+
+    /// Only what an operator has allowed.
+    pub(super) fn permissions(&self) -> KnownBuilds {
+        KnownBuilds { hotfix: self.hotfix, accepted_at: self.accepted_at, ..Default::default() }
+    }
+
     /// Why a build may not take over. A former one may, and so may one that is about to be compared on
     /// the same events again.
     pub fn refusal_of(&self, start: BuildStart) -> Option<&str> {

@@ -3,7 +3,7 @@
 //!
 //! Each node keeps its own in `samples/NODE.json`. Losing them costs only those trials.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ledgerline_api::erased::StreamId;
@@ -11,9 +11,11 @@ use ledgerline_protocol::Epoch;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{CheckpointStore, Result, document};
+use super::{CheckpointStore, Listed, Result, document};
 
 pub(super) const SAMPLES: &str = "samples";
+/// Stands for the nodes of the ledger that this one continues.
+pub(super) const INHERITED: &str = "inherited";
 
 /// What the application was given in one call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,23 @@ fn conduct_path(node: &str) -> String {
 }
 
 impl CheckpointStore {
+    /// Every name under which there may be samples: the members, the latest first, and the predecessor.
+    pub async fn samplers(&self) -> Result<Vec<String>> {
+        let history = match self.all_identities().await {
+            Err(error) if error.is_damage() => Vec::new(),
+            history => history?,
+        };
+        let members = history.iter().rev().flat_map(|identity| &identity.configuration.members);
+        let mut seen = BTreeSet::new();
+        let names = members.map(|member| member.name.as_str()).chain([INHERITED]);
+        Ok(names.filter(|name| seen.insert(*name)).map(String::from).collect())
+    }
+
+    /// The files of all samples and conduct, which show whether any has changed.
+    pub async fn sample_files(&self) -> Result<Vec<Listed>> {
+        self.objects.once().list(SAMPLES).await
+    }
+
     /// Replaces what a node has saved of its build's conduct.
     pub async fn save_conduct(&self, node: &str, conduct: &Conduct) -> Result<()> {
         self.objects.put(&conduct_path(node), document::encode(conduct)).await

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     Build, Checkpoint, Claim, Epoch, LaneId, LaneState, Malformed, Receipt, Receipts,
 };
 
+use super::handovers::Logic;
 use crate::chunk::Cursor;
 use crate::reruns::LateReceipt;
 use crate::{LoggedBatch, LoggedEpoch};
@@ -28,6 +29,8 @@ pub(super) struct Assembler {
     checkpoint: Epoch,
     /// Receipts that may replace those with which their epochs were handed out.
     pub late: Vec<LateReceipt>,
+    /// The latest that any record shows which was taken, or that the first cursor did.
+    pub logic: Logic,
 }
 
 struct Lane {
@@ -57,7 +60,10 @@ impl Assembler {
             let (batches, receipts, settled, waived) = Default::default();
             Lane { state, batches, receipts, settled, waived }
         });
-        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0), late: Vec::new() }
+        let claims = cursor.checkpoint.lanes.iter().map(|state| state.claim);
+        let logic = Logic { claim: claims.max().unwrap_or_default(), waivers: 0 };
+        let (checkpoint, late) = Default::default();
+        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint, late, logic }
     }
 
     /// Takes a lane's next record, as it is `stored` and as it is `unpacked`.
@@ -71,7 +77,9 @@ impl Assembler {
         lane.state.log_offset = offset + 1;
         if let Some(receipts) = Receipts::decode(self.ledger, id, unpacked)? {
             let counts = receipts.enter(&mut lane.state.claim);
+            self.logic.claim = self.logic.claim.max(lane.state.claim);
             for &receipt in receipts.list.iter().filter(|_| counts) {
+                self.logic.waivers = self.logic.waivers.max(receipt.round.waivers);
                 if receipt.epoch <= done {
                     let (waivers, since) = lane.waived;
                     let is_new = receipt.round.waivers > waivers

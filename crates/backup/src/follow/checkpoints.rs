@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use ledgerline_checkpoints::{
     CheckpointStoreError, Contents, DataFile, Files, KnownIndexes, Manifest,
 };
 use ledgerline_protocol::Epoch;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Ending, RETRY_AFTER, Session};
 use crate::points::{INDEXES, PointDocument, PointName, index_path};
@@ -65,7 +65,9 @@ pub(super) async fn copy(
                 }
             }
             copier.sweep().await;
-            sleep_until(began + POINT_INTERVAL.min(copier.keep / 4)).await;
+            let mut handover = session.awaited_handover.subscribe();
+            let is_awaited = handover.wait_for(|&epoch| epoch > manifest.epoch());
+            _ = timeout_at(began + POINT_INTERVAL.min(copier.keep / 4), is_awaited).await;
         }
         _ = checkpoints.changed().await;
     }
@@ -76,7 +78,7 @@ impl Copier<'_> {
     async fn add_up_to(&mut self, newest: Manifest) -> Result<bool> {
         self.keep = self.session.follower.settle_keep().await?;
         let store = &self.session.follower.store;
-        let mut handovers = store.handovers().await?;
+        let mut handovers = store.read(|store| store.handovers()).await?;
         handovers.retain(|&epoch| epoch <= newest.epoch());
         let is_handover = handovers.pop_if(|epoch| *epoch == newest.epoch()).is_some();
         if !handovers.is_empty() {
@@ -86,7 +88,8 @@ impl Copier<'_> {
             handovers.retain(|&epoch| copied.as_ref().is_none_or(|(name, _)| name.epoch < epoch));
         }
         for epoch in handovers {
-            match async { self.add(store.manifest(epoch).await?, true).await }.await {
+            let manifest = store.read(move |store| store.manifest(epoch));
+            match async { self.add(manifest.await?, true).await }.await {
                 Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
                     tracing::warn!("checkpoint {epoch}, where the logic changed, is gone: {error}");
                 }
@@ -108,14 +111,14 @@ impl Copier<'_> {
         if epoch < start.epoch() || previous.as_ref().is_some_and(|(it, _)| it.epoch >= epoch) {
             return Ok(true);
         }
-        store.check_not_halted().await?;
+        store.read(|store| store.check_not_halted()).await?;
 
         let counted = match (&previous, points.last()) {
             (Some((_, document)), _) => document.ages.clone(),
             (None, Some(&last)) => backup.point(last).await.map_or(Vec::new(), |point| point.ages),
             (None, None) => Vec::new(),
         };
-        let waivers = store.accepted_changes().await?;
+        let waivers = store.read(|store| store.accepted_changes()).await?;
         let era = |it: &Manifest| (it.configuration, it.checkpoint.lanes[0].claim.build);
         let is_first = is_handover
             || previous.is_none_or(|(_, before)| {
@@ -131,8 +134,9 @@ impl Copier<'_> {
 
         let own = points.iter().filter(|point| point.stretch == *stretch);
         let copied = own.rev().take(POINTS_WITH_LATE_SEGMENTS).last().map(|point| point.epoch);
+        let known = &mut self.indexes;
         let (contents, hold) =
-            store.contents(manifest, follower.publishes, &mut self.indexes).await?;
+            store.read(move |store| store.contents(manifest, follower.publishes, known)).await?;
         self.copy_files(&contents, copied.unwrap_or_default()).await?;
         drop(hold);
 
@@ -202,7 +206,7 @@ impl Copier<'_> {
     /// Copies what the backup lacks. It has the segments of the checkpoints before `segments_from`.
     async fn copy_files(&mut self, contents: &Contents, segments_from: Epoch) -> Result<()> {
         let follower = &self.session.follower;
-        let (backup, from) = (&follower.backup, &follower.store.files());
+        let (backup, from) = (&follower.backup, &follower.store.unchecked_files());
         // Whenever the backup's files are listed anew, so are all segments. That mends any hole.
         let segments_from = if self.held.is_some() { segments_from } else { Epoch(0) };
         if self.held.is_none() {
@@ -217,8 +221,8 @@ impl Copier<'_> {
         let mut epochs = contents.manifest.segment_epochs();
         epochs.start = epochs.start.max(segments_from);
         let (segments, copied) = tokio::try_join!(
-            follower.store.segments_of(epochs.clone()),
-            backup.store.segments_of(epochs)
+            follower.store.read(|store| store.segments_of(epochs.clone())),
+            backup.store.segments_of(epochs.clone()).err_into()
         )?;
         let copied = HashSet::<String>::from_iter(copied.into_iter().map(|file| file.path));
         files.extend(segments.into_iter().filter(|file| !copied.contains(&file.path)));

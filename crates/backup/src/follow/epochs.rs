@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::assembler::Assembler;
+use super::handovers::Logic;
 use super::{Cause, Ending, Follower, RETRY_AFTER, Session};
 use crate::chunk::{Chunk, Cursor, Head, MOST_EPOCHS};
 use crate::log::chunk_path;
@@ -60,6 +61,8 @@ struct Copier<'a> {
     assembler: Assembler,
     lanes: Vec<Lane>,
     unpacker: Unpacker,
+    /// The latest whose handover has been waited for.
+    logic: Logic,
     /// The next chunk. It lacks its last cursor.
     draft: Chunk,
     draft_bytes: usize,
@@ -80,10 +83,12 @@ pub(super) async fn copy(
     let (follower, after) = (&session.follower, session.reach.borrow().cursor.clone());
     let (ledger, documents) = (follower.backup.ledger(), follower.copy_documents().await?);
     let (first, configuration) = (after.epoch().next(), after.configuration);
+    let assembler = Assembler::new(ledger, after.clone());
     let mut copier = Copier {
         session,
         lanes: open_lanes(follower, &after),
-        assembler: Assembler::new(ledger, after.clone()),
+        logic: assembler.logic,
+        assembler,
         unpacker: Unpacker::default(),
         draft: Chunk {
             head: Head { ledger, stretch: session.stretch, first, configuration, documents, after },
@@ -96,8 +101,10 @@ pub(super) async fn copy(
         under_way: FuturesOrdered::new(),
     };
     let cause = loop {
-        copier.save_late_receipts().await?;
-        copier.gather().await?;
+        if copier.newer_logic().is_none() {
+            copier.save_late_receipts().await?;
+            copier.gather().await?;
+        }
         if copier.assembler.cursor.awaits_indexes {
             if !copier.flush().await? {
                 return Ok(Ending::Overtaken);
@@ -110,6 +117,15 @@ pub(super) async fn copy(
         }
         if copier.lanes.iter().all(|lane| lane.is_confirmed) {
             session.confirm();
+        }
+        // No checkpoint is copied until every lane is confirmed, and until then no epoch is whole.
+        if let Some(logic) = copier.newer_logic().filter(|_| session.confirmed.is_cancelled()) {
+            if !copier.flush().await? {
+                return Ok(Ending::Overtaken);
+            }
+            session.await_handover(copier.logic, logic).await?;
+            copier.logic = logic;
+            continue;
         }
         let wanted = Vec::from_iter(copier.assembler.wanted());
         let reads = !copier.is_full();
@@ -157,7 +173,7 @@ fn open_lanes(follower: &Follower, cursor: &Cursor) -> Vec<Lane> {
 }
 
 fn open_lane(follower: &Follower, lane: LaneId, offset: i64, is_unchecked: bool) -> Lane {
-    let source = (follower.log.clone(), follower.store.files());
+    let source = (follower.log.clone(), follower.store.unchecked_files());
     let records = archive::read(source, lane, offset - i64::from(is_unchecked));
     Lane { records, is_unchecked, doubted: None, is_confirmed: false, timeline: 0 }
 }
@@ -170,6 +186,11 @@ async fn read_any(lanes: &mut [Lane], wanted: &[LaneId]) -> (LaneId, Result<Reco
 }
 
 impl Copier<'_> {
+    /// That of the records which were read, if its handover may still be missing from the backup.
+    fn newer_logic(&self) -> Option<Logic> {
+        Some(self.logic.raised_to(self.assembler.logic)).filter(|logic| *logic != self.logic)
+    }
+
     fn is_full(&self) -> bool {
         let epochs: &[LoggedEpoch] = &self.draft.epochs;
         self.draft_bytes >= CHUNK_BYTES
@@ -180,7 +201,7 @@ impl Copier<'_> {
     /// Moves whole epochs into the draft, each after the documents that it needs.
     async fn gather(&mut self) -> Result<()> {
         if std::mem::take(&mut self.has_new_timeline) {
-            let losses = self.session.follower.store.log_losses().await?;
+            let losses = self.session.follower.store.read(|store| store.log_losses()).await?;
             self.assembler.cursor.losses = Some(losses.accepted);
         }
         let mut verdicts = self.assembler.cursor.verdicts;
@@ -200,7 +221,9 @@ impl Copier<'_> {
                 // This is asked after the bundle was copied, so that one shows no outcome either.
                 let cursor = &mut self.assembler.cursor;
                 let store = &self.session.follower.store;
-                cursor.awaits_indexes = store.awaits_indexes(cursor.configuration).await?;
+                let configuration = cursor.configuration;
+                cursor.awaits_indexes =
+                    store.read(|store| store.awaits_indexes(configuration)).await?;
                 if !cursor.awaits_indexes {
                     self.begin_next_configuration().await?;
                 }
@@ -237,7 +260,8 @@ impl Copier<'_> {
 
     async fn await_indexes(&mut self) -> Result<()> {
         let store = &self.session.follower.store;
-        while store.awaits_indexes(self.assembler.cursor.configuration).await? {
+        let configuration = self.assembler.cursor.configuration;
+        while store.read(|store| store.awaits_indexes(configuration)).await? {
             sleep(INDEX_POLL).await;
         }
         self.begin_next_configuration().await?;
@@ -250,8 +274,9 @@ impl Copier<'_> {
         let (follower, mut cursor) = (&self.session.follower, self.assembler.cursor.clone());
         self.draft.head.documents = follower.copy_documents().await?;
         cursor.awaits_indexes = false;
-        let before = follower.store.identity_in(cursor.configuration).await?.layout;
-        let next = follower.store.successor_of(cursor.configuration).await?;
+        let ended = cursor.configuration;
+        let before = follower.store.read(|store| store.identity_in(ended)).await?.layout;
+        let next = follower.store.read(|store| store.successor_of(ended)).await?;
         let next = next.context("the checkpoint store lacks the ledger's next configuration")?;
         cursor.configuration = next.configuration();
         cursor.checkpoint.deal_lanes(&before, &next.identity.layout, cursor.configuration);

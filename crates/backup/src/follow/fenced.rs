@@ -4,7 +4,6 @@ use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Follower, NOTE_EVERY};
-use crate::Replaced;
 use crate::fence::{Absent, CLEARANCE};
 
 impl Follower {
@@ -16,14 +15,14 @@ impl Follower {
 
     /// What goes into an older copy is not in the backup, so the ledger must not be told of it.
     pub(super) async fn check_is_no_copy(&self) -> Result<()> {
-        let is_copy = self.backup.lacks_last_renewal(&self.store).await?;
+        let is_copy = self.store.read(|store| self.backup.lacks_last_renewal(store)).await?;
         ensure!(!is_copy, Absent(self.backup.url().into()));
         Ok(())
     }
 
     pub(super) async fn halt_the_ledger(&self) -> Result<()> {
         let [report, _] = self.backup.report_paths();
-        Replaced::new(&self.store, self.backup.url(), &report).halt(&self.store).await
+        self.store.halt(self.backup.url(), &report).await
     }
 
     pub(super) async fn until_fenced(&self) {

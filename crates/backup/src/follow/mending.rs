@@ -39,7 +39,7 @@ impl Session {
 
 impl Follower {
     async fn mend(&self, point: PointName) -> Result<()> {
-        let (backup, originals) = (&self.backup, self.store.files());
+        let (backup, originals) = (&self.backup, self.store.unchecked_files());
         self.clearance().await;
         backup.files.mend_copies().await?;
         let mut contents = backup.point(point).await?.contents;

@@ -8,10 +8,13 @@ mod assembler;
 mod checkpoints;
 mod epochs;
 mod fenced;
+mod handovers;
 pub(crate) mod keep;
 mod mending;
+mod own_store;
 mod published;
 mod resume;
+pub(crate) mod samples;
 mod settings;
 mod standing;
 mod totals;
@@ -23,7 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files, Manifest};
 use ledgerline_config::CheckpointsConfig;
@@ -36,6 +39,7 @@ use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::keep::Keep;
+use self::own_store::OwnStore;
 pub use self::totals::Totals;
 use crate::chunk::Cursor;
 use crate::fence::Absent;
@@ -66,7 +70,7 @@ pub struct Settings {
 
 /// Keeps one backup current.
 pub struct Follower {
-    store: CheckpointStore,
+    store: OwnStore,
     log: Arc<dyn LogSource>,
     backup: Backup,
     access: Access,
@@ -114,6 +118,8 @@ struct Session {
     reach: watch::Sender<Reach>,
     /// The chunks that the location has [yet to show](written), after the last that it has shown.
     unshown: Mutex<Vec<String>>,
+    /// Epochs may be held back until the backup has this checkpoint, so it is copied without a rest.
+    awaited_handover: watch::Sender<Epoch>,
     problem: Mutex<Option<String>>,
     /// Cancelled once the ledger's order log was seen to go on from the backup's end.
     confirmed: CancellationToken,
@@ -137,7 +143,7 @@ impl Follower {
         let (publishes, (totals, has_reported)) = (identity.kafka.is_some(), Default::default());
         let unfenced_at = watch::Sender::new(None);
         Ok(Arc::new(Follower {
-            store,
+            store: OwnStore::new(store, identity.ledger),
             log,
             backup,
             access: Access::of(location),
@@ -163,6 +169,7 @@ impl Follower {
         let mut work = pin!(async {
             tokio::select! {
                 ended = self.work(&stopping) => ended,
+                other = self.store.until_replaced() => Err(other.into()),
                 () = self.until_fenced() => self.halt_the_ledger().await,
             }
         });
@@ -246,12 +253,7 @@ impl Follower {
 
     /// Copies the ledger's documents as they are now, and returns the name of their bundle.
     async fn copy_documents(&self) -> Result<u64> {
-        let ledger = self.store.identity_in(0).await.map_err(|error| anyhow!("{error}"))?.ledger;
-        if ledger != self.backup.ledger() {
-            let problem = format!("{} now holds another ledger than the backup", self.store.url());
-            return Err(CheckpointStoreError::Refused(problem).into());
-        }
-        let bytes = Files::encode(&self.store.documents().await?);
+        let bytes = Files::encode(&self.store.read(|store| store.documents()).await?);
         let checksum = xxh3_64(&bytes);
         self.totals.lock().others.add(2 * bytes.len());
         self.clearance().await;
@@ -295,12 +297,14 @@ impl Follower {
         };
         // The ledger must go on archiving whatever lies beyond a fence.
         self.clearance().await;
-        self.store.files().put(&report.path, Files::encode(&report)).await?;
+        self.store.for_writing().await?.put(&report.path, Files::encode(&report)).await?;
         if !self.has_reported.is_cancelled() && former_path != report.path {
-            let mut former = Report::read(&self.store, &[former_path]).await?;
+            let paths = [former_path];
+            let mut former = self.store.read(|store| Report::read(store, &paths)).await?;
             former.retain(|former| former.is_of(&self.backup));
             self.store
-                .files()
+                .for_writing()
+                .await?
                 .delete(former.into_iter().map(|former| former.path).collect())
                 .await?;
         }
@@ -323,6 +327,7 @@ impl Session {
         tokio::select! {
             ending = AbortOnDropHandle::new(epochs) => ending?,
             never = self.keep_settings(checkpoints.clone()) => match never {},
+            never = self.keep_samples() => match never {},
             never = self.keep_standing() => match never {},
             never = self.follower.note_published_end(checkpoints.clone()) => match never {},
             ending = checkpoints::copy(self, checkpoints) => Ok(ending),
@@ -375,18 +380,21 @@ impl Session {
     }
 
     async fn watch_checkpoints(&self, newest: watch::Sender<Option<Arc<Manifest>>>) -> Infallible {
-        let store = &self.follower.store;
+        let mut handover = self.awaited_handover.subscribe();
         loop {
             let known = newest.borrow().as_ref().map(|manifest| manifest.epoch());
-            let look = async {
-                let epoch = store.checkpoints().await?.pop().filter(|&epoch| Some(epoch) != known);
-                let Some(epoch) = epoch else { return Ok(()) };
-                store.manifest(epoch).await.map(|it| _ = newest.send_replace(Some(Arc::new(it))))
-            };
-            if let Err(error) = look.await {
-                tracing::warn!("cannot look for the ledger's checkpoints: {error}");
+            let look = self.follower.store.read(|store| async move {
+                match store.checkpoints().await?.pop().filter(|&epoch| Some(epoch) != known) {
+                    Some(epoch) => store.manifest(epoch).await.map(Some),
+                    None => Ok(None),
+                }
+            });
+            match look.await {
+                Ok(Some(manifest)) => _ = newest.send_replace(Some(Arc::new(manifest))),
+                Ok(None) => {}
+                Err(error) => tracing::warn!("cannot look for the ledger's checkpoints: {error}"),
             }
-            sleep(NOTE_EVERY).await;
+            _ = timeout(NOTE_EVERY, handover.changed()).await;
         }
     }
 

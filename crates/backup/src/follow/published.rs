@@ -38,8 +38,8 @@ impl Follower {
 
     /// Returns at once unless the ledger has ended.
     async fn await_published_end(&self) -> Result<()> {
-        while self.store.current_identity().await?.configuration.has_ended {
-            if let Some(epoch) = self.store.all_published().await? {
+        while self.store.read(|store| store.current_identity()).await?.configuration.has_ended {
+            if let Some(epoch) = self.store.read(|store| store.all_published()).await? {
                 self.clearance().await;
                 return Ok(self.backup.files.put(ALL_PUBLISHED, Files::encode(&epoch)).await?);
             }

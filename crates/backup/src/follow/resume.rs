@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use ledgerline_checkpoints::{Files, Manifest};
+use ledgerline_checkpoints::{CheckpointStoreError, Files, Manifest};
 
 use super::{Break, Cause, Follower, Session};
 use crate::chunk::Cursor;
@@ -78,9 +78,12 @@ impl Follower {
         before: Option<(String, Option<Reach>)>,
     ) -> Result<Arc<Session>> {
         // The halt is no lasting error of the backup's.
-        self.store.check_not_halted().await.map_err(|halt| anyhow!("{halt}"))?;
-        let losses = Some(self.store.log_losses().await?.accepted);
-        let manifest = self.store.newest_manifest().await?;
+        self.store
+            .read(|store| store.check_not_halted())
+            .await
+            .map_err(|halt| anyhow!("{halt}"))?;
+        let losses = Some(self.store.read(|store| store.log_losses()).await?.accepted);
+        let manifest = self.store.read(|store| store.newest_manifest()).await?;
         let mut start = Cursor { losses, ..Cursor::at(&manifest, self.time_of(&manifest).await?) };
         start.dating.note(0, start.time_ms, None, Some(self.now_ms()));
         if let Some((cause, end)) = &before {
@@ -101,8 +104,13 @@ impl Follower {
     /// Whether the ledger's store lacks a report that it has had.
     pub(super) async fn is_forgotten(&self, reach: &Reach) -> Result<bool> {
         for path in self.backup.report_paths() {
-            match self.store.files().find::<Report>(&path).await {
-                Err(error) if error.is_damage() => return Ok(false),
+            let path = &path;
+            let found =
+                self.store.read(|store| async move { store.files().find::<Report>(path).await });
+            match found.await {
+                Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
+                    return Ok(false);
+                }
                 Ok(Some(report)) if report.is_of(&self.backup) => {
                     return Ok(report.epoch < reach.reported);
                 }
@@ -115,7 +123,8 @@ impl Follower {
     /// A later stretch outranks an earlier one in a restore. So this refuses to begin one on a log that
     /// has gone back, unless an operator has accepted a loss since the backup's last epoch.
     async fn check_may_leave(&self, (stretch, reach): (u32, &Reach), cause: Cause) -> Result<()> {
-        let (end, newest) = (reach.cursor.epoch(), self.store.newest_manifest().await?);
+        let (end, newest) =
+            (reach.cursor.epoch(), self.store.read(|store| store.newest_manifest()).await?);
         let has_gone_back = match cause {
             Cause::OtherHistory(_) => true,
             Cause::Dropped => {
@@ -123,7 +132,8 @@ impl Follower {
             }
         };
         if !has_gone_back
-            || self.store.log_losses().await?.accepted > self.losses_by(stretch, reach).await?
+            || self.store.read(|store| store.log_losses()).await?.accepted
+                > self.losses_by(stretch, reach).await?
         {
             return Ok(());
         }
@@ -164,7 +174,8 @@ impl Follower {
     /// A ledger that has had no epoch has no calendar time yet.
     async fn time_of(&self, manifest: &Manifest) -> Result<u64> {
         Ok(match manifest.checkpoint.calendar().0 {
-            0 => millis(self.store.completed_at(manifest.epoch()).await?).min(now_ms()),
+            0 => millis(self.store.read(|store| store.completed_at(manifest.epoch())).await?)
+                .min(now_ms()),
             time_ms => time_ms,
         })
     }
@@ -191,6 +202,7 @@ impl Follower {
             start: stretch.start,
             reach: tokio::sync::watch::Sender::new(reach),
             unshown: Vec::from_iter(last_chunk).into(),
+            awaited_handover: Default::default(),
             problem: Default::default(),
             confirmed: Default::default(),
         }))

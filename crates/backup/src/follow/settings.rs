@@ -28,7 +28,7 @@ impl Session {
     /// Returns whether the backup has any now.
     pub(super) async fn copy_settings(&self) -> Result<bool> {
         let (follower, backup) = (&self.follower, &self.follower.backup);
-        let settings = match follower.store.settings().await? {
+        let settings = match follower.store.read(|store| store.settings()).await? {
             Some(record) if !record.is_provisional => Some(record.current),
             // A ledger that has lost its record may know less than its backup.
             record => backup.surviving_settings().await?.or(record.map(|record| record.current)),

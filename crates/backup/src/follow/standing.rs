@@ -20,7 +20,7 @@ impl Session {
         let mut noted = None;
         loop {
             let look = async {
-                let paths = Some(Report::list(&self.follower.store).await?);
+                let paths = Some(self.follower.store.read(Report::list).await?);
                 if paths != noted {
                     self.follower.note_standing().await?;
                     noted = paths;
@@ -37,7 +37,7 @@ impl Session {
 
 impl Follower {
     pub(super) async fn note_standing(&self) -> Result<()> {
-        let mut others = Report::all(&self.store).await?;
+        let mut others = self.store.read(Report::all).await?;
         others.retain(|report| !report.is_of(&self.backup));
         let noted = self.backup.find_whole::<Standing>(STANDING).await?;
         let is_first = match &noted {
@@ -58,7 +58,7 @@ impl Follower {
     /// Whether this is the ledger's first backup. One without a token cannot be told from another.
     async fn claim_first_place(&self) -> Result<bool> {
         let Some(token) = self.backup.token() else { return Ok(false) };
-        let files = self.store.files();
+        let files = self.store.for_writing().await?;
         let stored = files.create(FIRST, Files::encode(&token)).await?;
         Ok(files.decode(FIRST, &stored).is_ok_and(|first: u64| first == token))
     }

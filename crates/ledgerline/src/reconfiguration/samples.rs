@@ -97,10 +97,9 @@ impl Reconfiguration<'_> {
             progress(&format!("{error:#}"));
         }
         // A rare stream may have had its last event on a node that has left since.
-        let history = self.checkpoint_store.all_identities().await?;
-        let members =
-            history.iter().chain([&self.running]).flat_map(|it| &it.configuration.members);
-        let names = BTreeSet::from_iter(members.map(|member| member.name.as_str()));
+        let samplers = self.checkpoint_store.samplers().await?;
+        let members = self.running.configuration.members.iter().map(|member| &member.name);
+        let names = BTreeSet::from_iter(members.chain(&samplers).map(String::as_str));
         Samples::gather(&self.checkpoint_store, names, current.streams().len()).await
     }
 }

@@ -8,7 +8,9 @@ use ledgerline_local::{Reaper, TempDir, TestLedger};
 use serde_json::{Value, json};
 
 use crate::builds::build;
-use crate::replay::{ADD, CHANGED, Embedded, HOTFIX, checkpoint_only_on_request, wait_until};
+use crate::replay::{
+    ADD, CHANGED, Embedded, HOTFIX, allow_hotfix, checkpoint_only_on_request, wait_until,
+};
 
 /// A backup of the ledger with this file, and its follower.
 struct Followed<'a> {
@@ -35,6 +37,36 @@ impl<'a> Followed<'a> {
         verify.args(["backup", "verify", "--config"]).arg(self.config).arg("--from");
         let output = verify.arg(self.folder.path().join("backup")).output().unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    fn location(&self) -> String {
+        self.folder.path().join("backup").display().to_string()
+    }
+
+    /// What a command of `backup` prints for this one.
+    fn run(&self, words: &[&str]) -> String {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.arg("backup").args(words).args(["--from", &self.location()]);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Destroys the ledger and the follower as soon as the backup has this epoch, and fences it.
+    fn fence_after(&mut self, site: &mut Embedded, epoch: u64) {
+        wait_until("the backup has the epoch", || {
+            let listed = self.run(&["list"]);
+            let epochs = listed.split_once("It has epochs ").unwrap().1.split_once(',').unwrap().0;
+            epochs.split_once(" to ").unwrap().1.parse::<u64>().unwrap() >= epoch
+        });
+        let _ = (self.follower.kill(), self.follower.wait());
+        site.kill();
+        fs::remove_dir_all(site.path("ledger")).unwrap();
+        self.run(&["fence", "--accept-data-loss", "--old-ledger-stopped"]);
+    }
+
+    fn points(&self) -> usize {
+        fs::read_dir(self.folder.path().join("backup/points")).unwrap().count()
     }
 
     /// What `backup verify` says, once it has these words.
@@ -100,4 +132,55 @@ pub fn a_restore_by_other_logic_names_the_build_that_it_needs_and_halts_nothing(
     let said = backup.verify(&build(folder, HOTFIX));
     assert!(said.contains("which is another executable") && said.contains("Keep each"), "{said}");
     assert!(said.contains("restore with that executable") && !said.contains("halt"), "{said}");
+}
+
+/// Returns the event's epoch.
+fn add_one(site: &Embedded) -> u64 {
+    let result = site.post(ADD, json!({"edit": site.path("edit")}).to_string());
+    serde_json::from_str::<Value>(&result).unwrap()["epoch"].as_u64().unwrap()
+}
+
+pub fn a_hotfix_takes_over_from_a_backup_that_ends_at_its_first_event() {
+    let mut site = Embedded::new();
+    let (config, hotfix) = (site.path("ledger/ledgerline.toml"), build(&site.path(""), HOTFIX));
+    allow_hotfix(&hotfix, &config);
+    let mut backup = Followed::start(&config);
+    // The follower rests after each checkpoint, and the next is the one that the hotfix starts from.
+    let points = backup.points();
+    add_one(&site);
+    site.checkpoint();
+    wait_until("the backup has that checkpoint", || backup.points() > points);
+    add_one(&site);
+    site.checkpoint();
+    site.binary = hotfix;
+    site.restart().unwrap();
+    let epoch = add_one(&site);
+
+    backup.fence_after(&mut site, epoch);
+    site.restart_with(&["--from-backup", &backup.location()]).unwrap();
+    assert_eq!(site.add(), 5);
+}
+
+pub fn changed_logic_takes_over_from_a_backup_only_on_the_operators_word() {
+    let mut site = Embedded::new();
+    let config = site.path("ledger/ledgerline.toml");
+    add_one(&site);
+    site.checkpoint();
+    let mut backup = Followed::start(&config);
+    // Two rounds of the follower leave no event to replay, and give it time for the samples.
+    let mut epoch = 0;
+    for _ in 0..2 {
+        let points = backup.points();
+        epoch = add_one(&site);
+        site.checkpoint();
+        wait_until("the backup has that checkpoint", || backup.points() > points);
+    }
+    backup.fence_after(&mut site, epoch);
+
+    site.binary = build(&site.path(""), HOTFIX);
+    let refusal = site.restart_with(&["--from-backup", &backup.location()]).unwrap_err();
+    assert!(refusal.contains("a kept event of `adds`"), "{refusal}");
+    allow_hotfix(&site.binary, &config);
+    site.restart().unwrap();
+    assert_eq!(site.add(), 5);
 }

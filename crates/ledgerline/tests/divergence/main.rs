@@ -98,7 +98,7 @@ macro_rules! tests {
 }
 
 fn main() -> ExitCode {
-    if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
+    if std::env::args().any(|argument| ["--config", "--dir", "--from"].contains(&&*argument)) {
         if std::env::args().any(|argument| argument == upgrades::PROPOSE) {
             upgrades::exit_at_proposal(application());
         }
@@ -115,6 +115,8 @@ fn main() -> ExitCode {
         replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build,
         backups::the_moments_after_accepted_changes_are_restored_and_checked,
         backups::a_restore_by_other_logic_names_the_build_that_it_needs_and_halts_nothing,
+        backups::a_hotfix_takes_over_from_a_backup_that_ends_at_its_first_event,
+        backups::changed_logic_takes_over_from_a_backup_only_on_the_operators_word,
         lost_disks::no_build_changes_a_result_after_the_loss_of_every_disk,
         lost_disks::a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered,
         builds::a_build_that_places_one_stored_key_elsewhere_is_refused,
@@ -129,6 +131,7 @@ fn main() -> ExitCode {
         rollouts::a_layout_in_which_no_build_has_every_shard_is_refused,
         rollouts::a_build_that_was_refused_takes_over_only_on_the_operators_word,
         rollouts::changed_logic_is_refused_by_an_idle_cluster_and_a_build_that_agrees_is_not,
+        rollouts::changed_logic_is_refused_after_the_node_that_saw_the_event_has_left,
         replay::changed_logic_takes_an_idle_ledger_over_only_on_the_operators_word,
         rollouts::a_hotfix_is_rolled_back_under_load,
         timers::a_hotfix_and_its_rollback_take_over_while_timers_fire,

@@ -206,6 +206,39 @@ pub fn changed_logic_is_refused_by_an_idle_cluster_and_a_build_that_agrees_is_no
     assert_eq!(cluster.add(2), 2);
 }
 
+pub fn changed_logic_is_refused_after_the_node_that_saw_the_event_has_left() {
+    let cluster = Cluster::start(1, 2);
+    let (ledger, heir) = (&cluster.ledger, &cluster.ledger.nodes[0]);
+    shut_down(&ledger.nodes[..1], STOP_PATIENCE);
+    fs::remove_dir_all(heir.dir()).unwrap();
+    assert_eq!(cluster.add(1), 1);
+    ledger.nodes[1].post("/v1/checkpoints?wait_ms=300000", "");
+    ledger.start();
+    let mut file: toml::Table =
+        fs::read_to_string(cluster.path("ledgerline.toml")).unwrap().parse().unwrap();
+    file["nodes"].as_array_mut().unwrap().pop();
+    fs::write(cluster.path("ledgerline.toml"), file.to_string()).unwrap();
+    ledger.succeeds(&["layout", "apply"]);
+    shut_down(&ledger.nodes, STOP_PATIENCE);
+
+    let deploy = |name| {
+        let mut deployed = cluster.deploy(0, name);
+        let is_ready = || heir.request("GET", "/readyz", "").is_ok_and(|answer| answer.0 == 200);
+        wait_until("it is ready or exits", || deployed.has_exited() || is_ready());
+        deployed
+    };
+    let evidence = cluster.path("store/samples/node-0.conduct.json");
+    assert!(deploy(HOTFIX).says("a kept event of `adds`"));
+
+    // The node that has left knows nothing of this build, so the other must try its samples.
+    let _agreeing = deploy("agreeing-build");
+    let before = fs::read(&evidence).ok();
+    heir.post("/v1/streams/leaks/events", r#"{"into":"nothing"}"#);
+    heir.post("/v1/checkpoints?wait_ms=300000", "");
+    wait_until("it has saved its conduct", || fs::read(&evidence).ok() != before);
+    assert!(deploy(HOTFIX).says("a kept event of `adds`"));
+}
+
 /// The earlier build exits on the first replica of each shard, and takes over on the second.
 pub fn a_hotfix_is_rolled_back_under_load() {
     const EARLIER: &str = "agreeing-build";

@@ -76,7 +76,9 @@ impl<'a> FenceWatch<'a> {
 
     async fn find_fence(&self, report: &Report) -> Result<Replaced, ()> {
         match self.is_fenced(report).await {
-            Ok(true) => return Ok(Replaced::new(self.store, &report.url, &report.path)),
+            Ok(true) => {
+                return Ok(Replaced::new((self.store, self.ledger), &report.url, &report.path));
+            }
             Ok(false) => {}
             Err(error) => tracing::debug!("cannot look for a fence in {}: {error:#}", report.url),
         }

@@ -310,6 +310,7 @@ async fn renew(
         lease: Option<LeaseRequest>,
     }
     let identity = store.current_identity().await?;
+    ensure!(identity.ledger == backup.ledger(), "it is another ledger's backup");
     let client =
         config.security.client(Role::Admin)?.default_headers(addressed_to(identity.ledger));
     let client = client.timeout(NODE_PATIENCE).build()?;
@@ -325,6 +326,7 @@ async fn renew(
     let number = number.ok_or_else(|| NotTheGrantor(backup.url().into()))?;
     let are_all_bound = requests.len() == answers.len();
     let renewal = Renewal { terms: terms.clone(), requests, number };
+    ensure!(store.identity_in(0).await?.ledger == backup.ledger(), "it is another ledger's backup");
     store.files().once().put(RENEWAL, Files::encode(&renewal)).await?;
     if !*is_recorded && are_all_bound {
         store.note_lease().await?;

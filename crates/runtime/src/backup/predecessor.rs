@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_backup::{Backup, Heir, Report};
-use ledgerline_checkpoints::{CheckpointStore, Contents, Hold, KnownIndexes, Manifest};
+use ledgerline_checkpoints::{CheckpointStore, Contents, Evidence, Hold, KnownIndexes, Manifest};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{CheckpointsConfig, LedgerSettings, Tuning};
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Claim, Epoch};
 use ledgerline_tables::checkpoint_to_copy;
 use tokio::task::spawn_blocking;
 
@@ -197,6 +197,17 @@ impl Predecessor {
             Predecessor::Backup(restore) => restore.backup.settings().await,
             Predecessor::Store(stored) => {
                 Ok(stored.store.settings().await?.map(|record| record.current))
+            }
+        }
+    }
+
+    /// The ledger's samples, and the claim of the build that answered at that checkpoint.
+    pub(super) async fn evidence(&self) -> Result<(Evidence, Claim)> {
+        match self {
+            // A replay's own checkpoint names the build that has replayed.
+            Predecessor::Backup(restore) => restore.backup.evidence_at(&restore.route).await,
+            Predecessor::Store(stored) => {
+                Ok((stored.store.evidence().await?, stored.manifest.checkpoint.lanes[0].claim))
             }
         }
     }

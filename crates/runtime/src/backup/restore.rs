@@ -28,7 +28,7 @@ use crate::replay::{lock, move_here, run_replicas, temporary_folder, until_saved
 pub struct Restore {
     pub(super) application: Arc<Application>,
     pub(super) backup: Backup,
-    route: Route,
+    pub(super) route: Route,
     takes_over: bool,
     scratch: Scratch,
     /// How many points to go back by if this one is damaged too.

@@ -169,6 +169,12 @@ impl Predecessor {
             );
         }
         target.begin_settings(self.inherited_settings(config).await?, config).await?;
+        let (evidence, claim) = self.evidence().await?;
+        let named = (!claim.is_first()).then_some(claim.build);
+        // A copy of a moment before the first claim may be older than the build that gave the evidence.
+        if named.is_some() || self.takes_over() {
+            target.inherit(evidence, version.version(), named).await?;
+        }
         let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;

@@ -1,5 +1,7 @@
 //! Keeping a build with other logic from taking over, though it has no event to replay.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline_checkpoints::{BuildStart, CheckpointStore, KnownBuilds, patiently};
@@ -50,9 +52,11 @@ impl Node {
         if *self.agrees_with.lock() == compared {
             return Ok(None);
         }
-        let members = identity.configuration.members.iter();
+        // A rare event may have been seen only by a node that has left, or by the ledger's predecessor.
+        let mut names = BTreeSet::from_iter(patiently(|| store.samplers()).await?);
+        names.extend(identity.configuration.members.iter().map(|member| member.name.clone()));
         let changes =
-            members.map(|member| change_of_logic(application, (own, claim), (store, &member.name)));
+            names.iter().map(|name| change_of_logic(application, (own, claim), (store, name)));
         let change = try_join_all(changes).await?.into_iter().flatten().next();
         *self.agrees_with.lock() = compared.filter(|_| change.is_none());
         Ok(change)

@@ -107,6 +107,12 @@ impl Node {
         let mut issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
         issuer.refusal = self.refusal((issuer.build, role), &checkpoint, checkpoint_store).await?;
         if issuer.refusal.is_none() {
+            if node.shard.0 == 0 && !self.only_replays {
+                let members = identity.configuration.members.iter();
+                self.gateway
+                    .samples
+                    .adopt_all_but(members.map(|member| member.name.clone()).collect());
+            }
             self.gateway.samples.note_running(issuer.build, application.clone());
         }
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());

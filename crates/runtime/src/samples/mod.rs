@@ -7,6 +7,7 @@
 //!
 //! Beside those, the first event of each kind is kept, however rare that is.
 
+mod adoption;
 mod conduct;
 mod events;
 mod kinds;
@@ -63,6 +64,8 @@ pub struct Samples {
     /// This build, and the version that its latest replica runs.
     running: Mutex<Option<(Build, Arc<Application>)>>,
     trials: Trials,
+    /// The ledger's members, while the samples of all others are yet to be [adopted](adoption).
+    adopts_all_but: Mutex<Option<Vec<String>>>,
 }
 
 struct OfStream {
@@ -118,6 +121,7 @@ impl Samples {
             saver,
             running,
             trials,
+            adopts_all_but: Mutex::default(),
         }
     }
 
@@ -296,6 +300,7 @@ impl Samples {
     /// As [`Self::save`], and with this build's [conduct] once it has made a checkpoint. Until then a
     /// successor is compared with the build before it.
     pub(crate) async fn save_with_conduct(&self) -> anyhow::Result<()> {
+        self.adopt().await?;
         self.save().await?;
         let Some((build, application)) = self.running.lock().clone() else { return Ok(()) };
         {

@@ -16,6 +16,7 @@ mod returns;
 mod settings;
 mod site;
 mod start_overs;
+mod strangers;
 mod takeovers;
 mod topics;
 mod traffic;

@@ -175,7 +175,12 @@ pub async fn end_ledger(
     // Nodes that run spare this process the loading of their tables.
     while !identity.configuration.has_ended && has_running_node(&identity, config).await {
         eprintln!("A node runs, so the nodes end the ledger, and then stop.");
-        open_after_checkpoint(application, config).await?;
+        if let Err(error) = open_after_checkpoint(application, config).await {
+            // An interrupted run may have approved the end, which the nodes have reached just now.
+            identity = checkpoint_store.current_identity().await?;
+            ensure!(identity.configuration.has_ended, error);
+            break;
+        }
         let results = Results::newest(application, config, &checkpoint_store).await?;
         results.await_publishing(goal).await?;
         approve_end(application, &checkpoint_store, &identity).await?;

@@ -70,6 +70,10 @@ struct Arguments {
     /// a ledger whose nodes all lose their disks must believe the clocks.
     #[arg(long, requires_all = ["native", "without_faults"])]
     slow_clocks: bool,
+    /// Times a steady load of Kafka clients through one partial failure or planned change, which the
+    /// seed picks. No event may wait longer than 500 ms.
+    #[arg(long, conflicts_with_all = ["flawed", "liveness", "backup", "change_log", "change_lanes"])]
+    waits: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

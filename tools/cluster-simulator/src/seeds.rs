@@ -33,6 +33,8 @@ pub struct Report {
     pub simulated: Duration,
     /// How often each thing of note happened.
     pub coverage: BTreeMap<String, u64>,
+    /// How long events waited, if that was timed.
+    pub waits: Option<String>,
 }
 
 impl Report {
@@ -85,6 +87,7 @@ impl Run {
         command.args(arguments.change_log.then_some("--change-log"));
         command.args(arguments.slow_clocks.then_some("--slow-clocks"));
         command.args(arguments.zones.then_some("--zones"));
+        command.args(arguments.waits.then_some("--waits"));
         command.env(TRACE_VARIABLE, if arguments.trace || first.is_some() { "1" } else { "0" });
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
         command.envs(arguments.backup.then_some(("TMPDIR", ".")));
@@ -133,6 +136,7 @@ pub fn run_all(arguments: &Arguments) -> Result<ExitCode> {
             continue;
         };
         let (is_first, report) = (run.first.is_none(), run.report()?);
+        report.waits.iter().for_each(|waits| println!("seed {} {waits}", run.seed));
         if arguments.twice && is_first {
             running.push(Run::start(run.seed, Some(report), arguments)?);
         } else if let Some(text) = report.failure {

@@ -47,7 +47,7 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
         match number {
             SYS_fsync | SYS_fdatasync => {
                 let file = status_of(descriptor);
-                let delay = kernel().delay(kernel().weather.sync);
+                let delay = kernel().delay(kernel().weather.sync) + machine.sync_delay;
                 kernel::sleep(delay + machine.syncs_stalled_until.saturating_sub(kernel().now));
                 // No power cut finds a file without a name, and its number differs from run to run.
                 if file.st_nlink == 0 {

@@ -218,6 +218,10 @@ impl Kernel {
         (at, self.appointments_made)
     }
 
+    pub fn cancel(&mut self, appointment: Appointment) {
+        self.agenda.remove(&appointment);
+    }
+
     fn begin_wait(&mut self, key: WaitKey, timeout: Option<Duration>) -> ThreadId {
         let id = self.current.expect("only a simulated thread can wait");
         if key != NOTHING {

@@ -76,6 +76,10 @@ pub struct Machine {
     pub limited_files: Option<&'static str>,
     /// No `fsync` returns before this time.
     pub syncs_stalled_until: Duration,
+    /// Each `fsync` takes this much longer than usual.
+    pub sync_delay: Duration,
+    /// Of a million packets between it and other machines, how many are lost.
+    pub loss_ppm: u32,
     /// How far its wall clock is ahead.
     pub wall_clock_lead: Duration,
     /// How far it has been set back from there.

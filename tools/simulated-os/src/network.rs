@@ -2,6 +2,7 @@
 //!
 //! A connection delivers its bytes in order, so a lost packet shows as a delay. Across a cut it
 //! retransmits with back-off, as Linux does, and so recovers some time after the cut has healed.
+//! A single lost packet is sent again sooner, once a later one has arrived and shown the gap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::c_int;
@@ -14,7 +15,7 @@ use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
 use crate::MachineId;
 use crate::calls::Outcome;
 use crate::descriptors::{Kind, ObjectId};
-use crate::kernel::{Event, Kernel};
+use crate::kernel::{Appointment, Event, Kernel};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 const MOST_DOUBLINGS: u32 = 4;
@@ -59,6 +60,8 @@ pub struct Socket {
     unread_bytes: usize,
     is_on_agenda: bool,
     retransmissions: u32,
+    /// When its oldest packet is next tried, if that was lost and no later one has shown the gap.
+    retry: Option<Appointment>,
 }
 
 enum Packet {
@@ -239,7 +242,19 @@ impl Kernel {
         self.socket(id).in_flight.push_back((due, packet));
         if !std::mem::replace(&mut self.socket(id).is_on_agenda, true) {
             self.schedule(due, Event::Deliver(id));
+        } else if self.socket(id).retry.is_some() && !self.loses_packet(id) {
+            // The gap is reported and then filled, which takes one more round trip.
+            let retry = self.socket(id).retry.take();
+            retry.inspect(|retry| self.cancel(*retry));
+            let filled = due + 2 * self.delay(self.weather.network);
+            self.schedule(filled, Event::Deliver(id));
         }
+    }
+
+    fn loses_packet(&mut self, id: ObjectId) -> bool {
+        let Socket { machine, peer_machine, .. } = *self.socket(id);
+        let loss_ppm = self.machines[machine].loss_ppm.max(self.machines[peer_machine].loss_ppm);
+        machine != peer_machine && self.happens(loss_ppm)
     }
 
     /// Delivers what is due of the packets that a socket has sent.
@@ -248,18 +263,26 @@ impl Kernel {
         let blocks = |cut: &Cut| cut.from.contains(&machine) && cut.to.contains(&peer_machine);
         let is_cut = self.network.cuts.iter().flatten().any(blocks);
         let (is_blocked, now) = (is_cut || self.machines[peer_machine].is_off, self.now);
+        let is_lost = !is_blocked && self.loses_packet(id);
+        let has_failed = is_blocked || is_lost;
         while let Some((_, packet)) =
-            self.socket(id).in_flight.pop_front_if(|(due, _)| !is_blocked && *due <= now)
+            self.socket(id).in_flight.pop_front_if(|(due, _)| !has_failed && *due <= now)
         {
             self.arrive(id, packet);
         }
+        let round_trip = self.weather.network * 2;
         let socket = self.socket(id);
+        let is_first_loss = is_lost && socket.retransmissions == 0;
+        let is_gap_shown = is_first_loss && socket.in_flight.len() > 1;
         let back_off = FIRST_RETRANSMISSION * (1 << socket.retransmissions.min(MOST_DOUBLINGS));
-        socket.retransmissions = if is_blocked { socket.retransmissions + 1 } else { 0 };
+        let back_off = if is_gap_shown { round_trip } else { back_off };
+        socket.retransmissions =
+            if has_failed { socket.retransmissions + u32::from(!is_gap_shown) } else { 0 };
         let next =
-            socket.in_flight.front().map(|it| if is_blocked { now + back_off } else { it.0 });
+            socket.in_flight.front().map(|it| if has_failed { now + back_off } else { it.0 });
         socket.is_on_agenda = next.is_some();
-        next.into_iter().for_each(|next| _ = self.schedule(next, Event::Deliver(id)));
+        let next = next.map(|next| self.schedule(next, Event::Deliver(id)));
+        self.socket(id).retry = next.filter(|_| is_lost && !is_gap_shown);
     }
 
     fn arrive(&mut self, from: ObjectId, packet: Packet) {

@@ -17,7 +17,9 @@ mod operator;
 mod posting;
 mod proofs;
 mod scenario;
+mod steady_client;
 mod story;
+mod waits;
 mod witness;
 
 use std::cell::RefCell;

@@ -63,14 +63,18 @@ impl World {
     }
 }
 
-/// Returns the offset after the last batch, once all are acknowledged.
-async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
-    let producer_id = loop {
+pub(super) async fn new_producer_id() -> i64 {
+    loop {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
         if let Some(answer) = ask(4, &[request]).await.pop().filter(|it| it.error_code == 0) {
-            break answer.producer_id.0;
+            return answer.producer_id.0;
         }
-    };
+    }
+}
+
+/// Returns the offset after the last batch, once all are acknowledged.
+async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
+    let producer_id = new_producer_id().await;
     let (mut base_sequence, mut requests) = (0, Vec::new());
     for events in batches {
         let sequence = ProducerSequence { producer_id, producer_epoch: 0, base_sequence };
@@ -138,14 +142,14 @@ async fn use_sequence_again(partition: Partition, producer_id: i64, first_batch:
     }
 }
 
-fn request_for(partition: Partition, batch: Bytes) -> ProduceRequest {
+pub(super) fn request_for(partition: Partition, batch: Bytes) -> ProduceRequest {
     let data = PartitionProduceData::default().with_index(partition.index.cast_signed());
     let topic = TopicProduceData::default().with_name(topic(partition, ""));
     let topics = vec![topic.with_partition_data(vec![data.with_records(Some(batch))])];
     ProduceRequest::default().with_acks(-1).with_topic_data(topics)
 }
 
-fn batch_of(world: &mut World, events: &[usize], sequence: ProducerSequence) -> Bytes {
+pub(super) fn batch_of(world: &mut World, events: &[usize], sequence: ProducerSequence) -> Bytes {
     let mut writer = BatchWriter::default();
     for &id in events {
         let value = value_of(&world.history.event(id).content);
@@ -176,9 +180,7 @@ async fn consume(partition: Partition, end: u64) {
     .await;
     read(&results, partition, (start, end), |world, (offset, dated_ms), key, value| {
         check_date(world, sent_times[&offset], dated_ms);
-        let result: serde_json::Value = serde_json::from_slice(value).expect("a result is JSON");
-        let epoch = Epoch(result["epoch"].as_u64().expect("a result has its epoch"));
-        world.history.publishing(&Results::new(partition, epoch, offset, [(key, value)]))
+        check_result(world, (partition, offset), key, value)
     })
     .await;
     let latest = latest_offset(&results, partition).await;
@@ -186,6 +188,17 @@ async fn consume(partition: Partition, end: u64) {
         let evidence = format!("{partition:?} is said to end at {latest}, after {end} was read");
         world(|world| world.fail(Promise::RealTime, evidence));
     }
+}
+
+pub(super) fn check_result(
+    world: &mut World,
+    (partition, offset): (Partition, u64),
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> Result<(), ledgerline_simulator::Failure> {
+    let result: serde_json::Value = serde_json::from_slice(value).expect("a result is JSON");
+    let epoch = Epoch(result["epoch"].as_u64().expect("a result has its epoch"));
+    world.history.publishing(&Results::new(partition, epoch, offset, [(key, value)]))
 }
 
 /// A result is dated neither before its event was sent, nor far in the future.
@@ -219,14 +232,8 @@ async fn read(
 ) {
     use ResponseError::{KafkaStorageError, NotLeaderOrFollower, UnknownTopicOrPartition};
     while next < end {
-        let wanted = FetchPartition::default()
-            .with_partition(partition.index.cast_signed())
-            .with_fetch_offset(next.cast_signed())
-            .with_partition_max_bytes(1 << 20);
-        let topics =
-            vec![FetchTopic::default().with_topic(topic.clone()).with_partitions(vec![wanted])];
-        let request = FetchRequest::default().with_max_wait_ms(300).with_min_bytes(1);
-        let Some(answer) = ask(11, &[request.with_topics(topics)]).await.pop() else { continue };
+        let request = fetch_request(topic, partition, next);
+        let Some(answer) = ask(11, &[request]).await.pop() else { continue };
         let data = &answer.responses[0].partitions[0];
         if !is_success(
             data.error_code,
@@ -260,6 +267,15 @@ async fn read(
     }
 }
 
+pub(super) fn fetch_request(topic: &TopicName, partition: Partition, from: u64) -> FetchRequest {
+    let wanted = FetchPartition::default()
+        .with_partition(partition.index.cast_signed())
+        .with_fetch_offset(from.cast_signed())
+        .with_partition_max_bytes(1 << 20);
+    let topic = FetchTopic::default().with_topic(topic.clone()).with_partitions(vec![wanted]);
+    FetchRequest::default().with_max_wait_ms(300).with_min_bytes(1).with_topics(vec![topic])
+}
+
 async fn latest_offset(topic: &TopicName, partition: Partition) -> u64 {
     use ResponseError::{LeaderNotAvailable, NotLeaderOrFollower, UnknownTopicOrPartition};
     let wanted =
@@ -279,7 +295,7 @@ async fn latest_offset(topic: &TopicName, partition: Partition) -> u64 {
     }
 }
 
-fn topic(partition: Partition, suffix: &str) -> TopicName {
+pub(super) fn topic(partition: Partition, suffix: &str) -> TopicName {
     TopicName(format!("stream-{}{suffix}", partition.stream.0).into())
 }
 
@@ -304,12 +320,7 @@ async fn ask<R: Request>(version: i16, requests: &[R]) -> Vec<R::Response> {
             stream.write_all(&frame(version, request)).await?;
         }
         for _ in requests {
-            let mut bytes = vec![0; stream.read_u32().await? as usize];
-            stream.read_exact(&mut bytes).await?;
-            let bytes = &mut Bytes::from(bytes);
-            let header = ResponseHeader::decode(bytes, R::Response::header_version(version));
-            let answer = header.and_then(|_| R::Response::decode(bytes, version));
-            answers.push(answer.expect("a node's answer can be read"));
+            answers.push(read_answer::<R>(&mut stream, version).await?);
         }
         io::Result::Ok(())
     };
@@ -317,7 +328,19 @@ async fn ask<R: Request>(version: i16, requests: &[R]) -> Vec<R::Response> {
     answers
 }
 
-fn frame<R: Request>(version: i16, request: &R) -> BytesMut {
+pub(super) async fn read_answer<R: Request>(
+    stream: &mut TcpStream,
+    version: i16,
+) -> io::Result<R::Response> {
+    let mut bytes = vec![0; stream.read_u32().await? as usize];
+    stream.read_exact(&mut bytes).await?;
+    let bytes = &mut Bytes::from(bytes);
+    let header = ResponseHeader::decode(bytes, R::Response::header_version(version));
+    let answer = header.and_then(|_| R::Response::decode(bytes, version));
+    Ok(answer.expect("a node's answer can be read"))
+}
+
+pub(super) fn frame<R: Request>(version: i16, request: &R) -> BytesMut {
     let (mut body, mut frame) = (BytesMut::new(), BytesMut::new());
     let header = RequestHeader::default().with_request_api_key(R::KEY);
     let header =

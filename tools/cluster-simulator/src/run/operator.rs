@@ -29,6 +29,8 @@ use super::scenario::Scenario;
 use super::{STALL_AFTERMATH, World, world};
 
 const POLL_INTERVAL: Duration = millis(100);
+/// Where waits are timed, the nodes get this long to be ready, as `layout apply` waits for them.
+const PREPARATION: Duration = millis(2_000);
 const HOLDS_INTERVAL: Duration = millis(700);
 
 /// What `init` does, and the first start of an embedded ledger.
@@ -89,6 +91,7 @@ fn stage_tables(
 pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
     let a_while = |longest| sleep(world(|world| world.dice.up_to(longest)));
     for (number, &shape) in scenario.shapes.iter().enumerate().skip(1) {
+        let is_timed = scenario.mishap.is_some();
         a_while(scenario.storm / (scenario.shapes.len() as u32 - 1)).await;
         let (config, version) =
             (scenario.config(shape, 0, "".as_ref()), scenario.version(shape.version));
@@ -146,7 +149,10 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             let propose = || store.propose(running.configuration.number, proposal.clone());
             let proposed = patiently(propose).await?.configuration();
             world(World::prompt_nodes);
-            a_while(world(|world| world.dice.pick(&[millis(10), millis(1_500)]))).await;
+            match is_timed {
+                true => sleep(PREPARATION).await,
+                false => a_while(world(|it| it.dice.pick(&[millis(10), millis(1_500)]))).await,
+            }
             if verdict == Verdict::Approved {
                 // A switch can take seconds.
                 world(|world| world.stall_excused_until = Duration::MAX);
@@ -155,7 +161,9 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             world(World::prompt_nodes);
         }
         // Traffic goes on during the switch.
-        world(|world| world.plan_traffic(30, millis(300) + scenario.store_latency * 20));
+        if !is_timed {
+            world(|world| world.plan_traffic(30, millis(300) + scenario.store_latency * 20));
+        }
         while patiently(|| store.current_identity()).await? == running {
             sleep(POLL_INTERVAL).await;
         }
@@ -243,7 +251,7 @@ impl World {
     /// A node that misses this finds out by itself, later.
     fn prompt_nodes(&mut self) {
         for role in self.nodes() {
-            if !self.dice.one_in(20) {
+            if !self.dice.one_in(20) || self.scenario.mishap.is_some() {
                 tokio::spawn(success_of(self.request(Method::POST, role, "/v1/changes/look")));
             }
         }

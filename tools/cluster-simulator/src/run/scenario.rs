@@ -17,6 +17,7 @@ use ledgerline_simulator::shared::{
 };
 
 use super::faults::Fault;
+use super::waits::{self, Mishap};
 use crate::Arguments;
 
 /// How many partitions the stream has that each version adds.
@@ -74,6 +75,8 @@ pub struct Scenario {
     /// Whether nodes lose the memory for their resident tables now and then.
     pub squeezes_tables: bool,
 
+    /// What befalls a steady load whose waits are timed, in place of the storm. See `waits.rs`.
+    pub mishap: Option<Mishap>,
     pub faults: Vec<Fault>,
     pub storm: Duration,
     pub storm_events: u64,
@@ -97,6 +100,9 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
+        if arguments.waits {
+            scenario = waits::scenario(seed, scenario);
+        }
         scenario.workload.has_pages = arguments.pages;
         if arguments.indexes {
             scenario.workload.add_indexes(seed);
@@ -211,6 +217,7 @@ impl Scenario {
             wrong_clock: (log_servers >= 3 && seed.is_multiple_of(3)).then_some(seed as usize / 3),
             flaw,
             workload: Workload::draw(dice),
+            mishap: None,
             faults,
             storm: millis(dice.pick(&[1_000, 3_000, 6_000, 15_000])),
             storm_events: dice.pick(&[60, 300, 1_000]),

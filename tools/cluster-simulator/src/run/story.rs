@@ -6,6 +6,7 @@
 //! 4. All that was ever answered, published or saved is compared with the serial run.
 //!
 //! In the liveness mode, the machines that step 2 loses never come back. See `liveness.rs`.
+//! Where waits are timed, `waits.rs` takes the place of steps 1 and 2.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -52,7 +53,8 @@ pub async fn tell() {
     });
     tokio::spawn(machines::supervise());
     // Some storms strike a ledger that is starting for the first time.
-    if scenario.flaw.is_some() || !world(|world| world.dice.one_in(5)) {
+    if scenario.flaw.is_some() || scenario.mishap.is_some() || !world(|world| world.dice.one_in(5))
+    {
         reach("starting", catching_up_left).await;
     } else if !scenario.tests_liveness {
         world(World::doubt_log_servers);
@@ -60,7 +62,9 @@ pub async fn tell() {
     if scenario.flaw.is_some() {
         return expect_halt().await;
     }
-    if scenario.tests_liveness {
+    if let Some(mishap) = scenario.mishap {
+        super::waits::time(scenario, mishap).await;
+    } else if scenario.tests_liveness {
         liveness::survive(scenario).await;
     } else {
         weather_storm(scenario).await;
@@ -168,7 +172,7 @@ async fn finish(scenario: &'static Scenario) {
     }
     if scenario.lifetime.is_none() {
         expect_rest().await;
-        let is_alone = scenario.brokers == 0 && !scenario.has_backup;
+        let is_alone = scenario.brokers == 0 && !scenario.has_backup && scenario.mishap.is_none();
         if scenario.has_zones && is_alone && world(|world| world.dice.one_in(2)) {
             expect_few_requests(scenario).await;
         }

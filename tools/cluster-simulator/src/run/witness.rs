@@ -82,6 +82,7 @@ pub struct Witness {
 #[derive(Default)]
 struct Seen {
     coverage: Coverage,
+    waits: Option<String>,
     /// Each epoch that any node has done, with the ledger's time in it, and when that was.
     epochs: Vec<(Epoch, LedgerTime, Duration)>,
     newest_epoch: Epoch,
@@ -130,6 +131,10 @@ impl Witness {
         self.seen().coverage.note(what);
     }
 
+    pub fn report_waits(&self, waits: String) {
+        self.seen().waits = Some(waits);
+    }
+
     pub fn add(&self, coverage: &Coverage) {
         self.seen().coverage.add(coverage);
     }
@@ -162,7 +167,8 @@ impl Witness {
             Failure { promise, evidence: format!("at {simulated:.3?}, {evidence}") }.to_string()
         });
         let coverage = self.seen().coverage.0.iter().map(|(&it, &n)| (it.into(), n)).collect();
-        let report = serde_json::to_vec(&Report { failure, digest, simulated, coverage });
+        let waits = self.seen().waits.take();
+        let report = serde_json::to_vec(&Report { failure, digest, simulated, coverage, waits });
         os::exit(|| std::fs::write(REPORT_FILE, report?))
     }
 }

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::clock::{Clock, IDLE_STEP};
 use crate::sequencer::head::Head;
-use crate::sequencer::intake::{Intakes, MOST_READS, Ordered, Room, Turn};
+use crate::sequencer::intake::{Intake, Intakes, MOST_READS, Ordered, Room, Turn};
 use crate::sequencer::leadership::Leadership;
 use crate::{Awaited, LogCommand};
 
@@ -253,7 +253,15 @@ impl Sequencer {
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE
             + self.leadership.hidden_for(context.now);
         let turn = self.turn(head, pace, context);
-        if self.intakes.all().iter().any(|it| it.is_neglected(patience, &turn, context)) {
+        let is_left_out = self.leadership.is_estranged()
+            && self.intakes.produced.is_neglected(
+                context.settings().takeover_after,
+                &turn,
+                context,
+            );
+        if is_left_out
+            || self.intakes.all().iter().any(|it| it.is_neglected(patience, &turn, context))
+        {
             self.leadership.step_in();
         }
     }

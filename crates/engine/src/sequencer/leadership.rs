@@ -22,6 +22,8 @@ const PATIENCE_WITH_THE_LOG: RangeInclusive<u32> = 4..=32;
 const SLOWEST_LOG: u32 = 128;
 /// Wrong guesses are forgotten after this many times the allowed silence.
 const GRUDGE: u32 = 80;
+/// After so many batches of siblings without one announcement, the link between them is down.
+const UNANNOUNCED_BATCHES: u32 = 8;
 
 pub(crate) struct Leadership {
     /// The replica whose batch counted last.
@@ -39,6 +41,8 @@ pub(crate) struct Leadership {
     log_delay: Duration,
     /// When this replica last stepped in for a batch that was late.
     doubted_at: Duration,
+    /// How many batches of siblings have counted since any of them was last heard.
+    unannounced: u32,
 }
 
 impl Leadership {
@@ -54,6 +58,7 @@ impl Leadership {
             ordered_at: context.now,
             log_delay: Duration::ZERO,
             doubted_at: context.now,
+            unannounced: 0,
         }
     }
 
@@ -71,6 +76,11 @@ impl Leadership {
         !self.announced.is_empty()
     }
 
+    /// Whether the siblings append, but are not heard. They then lack what this node has sent them.
+    pub fn is_estranged(&self) -> bool {
+        self.unannounced >= UNANNOUNCED_BATCHES
+    }
+
     /// Since when the log has owed the next announced batch. Batches wait behind one another.
     fn owed_since(&self) -> Option<Duration> {
         self.announced.front().map(|&(_, at)| at.max(self.ordered_at))
@@ -82,6 +92,7 @@ impl Leadership {
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
+        self.unannounced = 0;
         // A replica that is cut off from the log announces for ever. So an announcement may end a
         // silence only if it also starts the wait for the log.
         let epoch = epoch.min(context.window_end());
@@ -100,6 +111,8 @@ impl Leadership {
         self.log_delay = self.hidden_for(context.now).min(slowest).max(self.log_delay * 7 / 8);
         self.ordered_at = context.now;
         self.replica = replica;
+        let is_siblings = replica != context.setup.node.replica;
+        self.unannounced = self.unannounced.saturating_add(is_siblings.into());
         self.silent_since = None;
         self.announced.retain(|(announced, _)| *announced > epoch);
     }

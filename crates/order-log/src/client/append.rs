@@ -1,21 +1,22 @@
 //! Takes one lane's records to its leader, in order and many at a time.
 //!
 //! A record stays queued until it is committed. After a refusal or a change of leader, all that
-//! are queued are offered again from the first.
+//! are queued are offered again from the first. One that is late is [hedged](super::hedge).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::directory::Route;
+use super::directory::{Route, WATCH_TIMEOUT};
+use super::hedge::{self, Budget};
 use super::{CALL_TIMEOUT, Shared, no_leader};
 use crate::wire::{Channel, Errand, Failure, Link, Terms};
 use crate::{Lane, MAX_RECORD_BYTES};
@@ -30,6 +31,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// The wait for a commit doubles up to this each time it runs out, so that a link which is too slow
 /// for one record does not carry that record for ever.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(40);
+/// For how long records keep to the route of a hedge that has won. By then the directory has noticed
+/// a leader that is out of reach.
+const DETOUR: Duration = WATCH_TIMEOUT.saturating_add(Duration::from_secs(1));
 /// A wait is a problem to report once it has lasted this long.
 const PROBLEM_AFTER: Duration = Duration::from_secs(2);
 
@@ -37,12 +41,24 @@ const PROBLEM_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Queue {
     state: Mutex<State>,
     pushed: Notify,
+    /// It is no longer empty.
+    begun: Notify,
+}
+
+/// The record that is first in a queue.
+pub(super) struct Oldest {
+    pub since: Instant,
+    /// How many records the queue has had committed before it, and how many bytes.
+    number: u64,
+    pub committed_bytes: u64,
 }
 
 #[derive(Default)]
 struct State {
     records: VecDeque<Bytes>,
     bytes: usize,
+    committed_records: u64,
+    committed_bytes: u64,
     /// Since when the first record has been the first.
     waiting_since: Option<Instant>,
     obstacle: Option<String>,
@@ -66,7 +82,10 @@ impl Queue {
         if state.bytes + record.len() <= QUEUE_BYTES && state.records.len() < QUEUE_RECORDS {
             state.bytes += record.len();
             state.records.push_back(record);
-            state.waiting_since.get_or_insert_with(Instant::now);
+            if state.waiting_since.is_none() {
+                state.waiting_since = Some(Instant::now());
+                self.begun.notify_one();
+            }
             self.pushed.notify_one();
         }
     }
@@ -76,6 +95,8 @@ impl Queue {
         let mut state = self.state.lock();
         let bytes = state.records.pop_front().map_or(0, |record| record.len());
         state.bytes -= bytes;
+        state.committed_records += 1;
+        state.committed_bytes += bytes as u64;
         state.waiting_since = (!state.records.is_empty()).then(Instant::now);
         state.obstacle = None;
         bytes
@@ -83,6 +104,32 @@ impl Queue {
 
     fn get(&self, position: usize) -> Option<Bytes> {
         self.state.lock().records.get(position).cloned()
+    }
+
+    pub async fn until_oldest(&self) -> Oldest {
+        loop {
+            if let State {
+                waiting_since: Some(since),
+                committed_records: number,
+                committed_bytes,
+                ..
+            } = *self.state.lock()
+            {
+                return Oldest { since, number, committed_bytes };
+            }
+            self.begun.notified().await;
+        }
+    }
+
+    /// That record, unless it has been committed.
+    pub fn if_still_oldest(&self, oldest: &Oldest) -> Option<Bytes> {
+        let state = self.state.lock();
+        state.records.front().filter(|_| state.committed_records == oldest.number).cloned()
+    }
+
+    pub fn errand(&self, shared: &Shared, record: Bytes) -> Errand {
+        let may_use_reserve = shared.may_use_reserve.load(Relaxed);
+        Errand::Append(record, Terms { may_use_reserve, timeline: self.state.lock().timeline })
     }
 
     pub fn problem(&self, lane: Lane) -> Option<String> {
@@ -115,8 +162,11 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
     let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
     let mut pace =
         Pace { pause: SHORTEST_PAUSE, patience: CALL_TIMEOUT, window_bytes: WINDOW_BYTES };
+    let (mut budget, mut detour) = (Budget::new(), None::<(Route, Instant)>);
     loop {
-        let route = directory.borrow().route(lane);
+        let usual = directory.borrow().route(lane);
+        let route = detour.as_ref().map(|(route, _)| route.clone()).or(usual.clone());
+        let detour_ends_at = detour.take().map(|(_, until)| until);
         let link = route.as_ref().map(|route| link_to(&route.server));
         let replaced = async {
             loop {
@@ -124,7 +174,7 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
                     let directory = directory.borrow_and_update();
                     (directory.route(lane), directory.holders(lane))
                 };
-                if now != route {
+                if now != usual {
                     return now;
                 }
                 // Connect to all of the lane's servers now, so that a failover does not wait for a
@@ -146,8 +196,22 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
             sleep(pace.pause).await;
             pace.pause = (2 * pace.pause).min(LONGEST_PAUSE);
         };
+        let overtaken = async {
+            let Some(route) = &route else { return std::future::pending().await };
+            hedge::until_overtaken(&shared, (lane, route), &queue, &mut budget).await
+        };
         tokio::select! {
+            // A hedge has won only if the original's answer is not waiting too.
+            biased;
             () = offered => {}
+            winner = overtaken => {
+                queue.pop();
+                link.iter().for_each(Link::close);
+                let is_detour = Some(&winner) != usual.as_ref();
+                detour = is_detour.then(|| (winner, Instant::now() + DETOUR));
+            }
+            () = sleep_until(detour_ends_at.unwrap_or_else(Instant::now)),
+                if detour_ends_at.is_some() => {}
             _ = replaced => {
                 (pace.pause, pace.patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
                 link.iter().for_each(Link::close);
@@ -174,13 +238,8 @@ async fn offer(
             && let Some(record) = queue.get(sent.len())
         {
             bytes += record.len();
-            let terms = Terms {
-                may_use_reserve: shared.may_use_reserve.load(Relaxed),
-                timeline: queue.state.lock().timeline,
-            };
-            sent.push_back(
-                link.call(route.request(lane, Errand::Append(record, terms)), pace.patience),
-            );
+            let request = route.request(lane, queue.errand(shared, record));
+            sent.push_back(link.call(request, pace.patience));
         }
         tokio::select! {
             () = queue.pushed.notified() => {}

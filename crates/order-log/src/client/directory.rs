@@ -15,7 +15,7 @@ use crate::wire::{Errand, Failure, Request, Response, View};
 use crate::{Lane, Member};
 
 /// A server answers within a second even if nothing changes.
-const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// A reading of a server's clock is recent for this long.
 const RECENT: Duration = Duration::from_secs(10);
 
@@ -60,17 +60,28 @@ impl Directory {
 
     /// Straight to the leader, or else through a follower of a leader that does not answer here.
     pub fn route(&self, lane: Lane) -> Option<Route> {
-        let direct = self.leader(lane);
-        let direct = direct.map(|(server, leader)| Route { server, leader, is_relayed: false });
-        let relayed = self.views().filter_map(|(server, view)| {
+        let is_silent = |leader: &String| matches!(self.servers.get(leader), Some(Some(Err(_))));
+        let relayed = self.relays(lane).filter(|(leader, _)| is_silent(leader));
+        let relayed = relayed.map(|(_, route)| route);
+        relayed.chain(self.direct_route(lane)).max_by_key(|route| route.leader)
+    }
+
+    /// The other ways to the leader that `taken` goes to.
+    pub fn other_routes(&self, lane: Lane, taken: &Route) -> Vec<Route> {
+        let all = self.direct_route(lane).into_iter().chain(self.relays(lane).map(|(_, way)| way));
+        all.filter(|route| route.leader == taken.leader && route != taken).collect()
+    }
+
+    fn direct_route(&self, lane: Lane) -> Option<Route> {
+        self.leader(lane).map(|(server, leader)| Route { server, leader, is_relayed: false })
+    }
+
+    /// The route through each follower, after the name of its leader.
+    fn relays(&self, lane: Lane) -> impl Iterator<Item = (&String, Route)> {
+        self.views().filter_map(move |(server, view)| {
             let (name, leader) = view.follows.get(&lane)?;
-            matches!(self.servers.get(name), Some(Some(Err(_)))).then(|| Route {
-                server: server.clone(),
-                leader: *leader,
-                is_relayed: true,
-            })
-        });
-        relayed.chain(direct).max_by_key(|route| route.leader)
+            Some((name, Route { server: server.clone(), leader: *leader, is_relayed: true }))
+        })
     }
 
     /// Takes this server's word on the lanes whose routes go to it.

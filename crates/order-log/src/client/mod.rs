@@ -4,6 +4,7 @@ mod admin;
 mod append;
 mod clocks;
 mod directory;
+mod hedge;
 mod placement;
 mod read;
 mod status;

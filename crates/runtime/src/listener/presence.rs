@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, NodeId};
+use ledgerline_protocol::{Epoch, NodeId, ShardId};
 use ledgerline_support::Beat;
 
-const TICK: Duration = Duration::from_millis(40);
+const TICK: Duration = Duration::from_millis(25);
 /// Beyond so many nodes the ticks grow longer, so that a node's share of beats stays the same.
-const NODES_PER_TICK: usize = 32;
+const NODES_PER_TICK: usize = 20;
 /// A peer must be taken for dead before its clients' timeouts end, and they ask where to go.
 const SILENT_TICKS: u32 = 4;
 /// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
@@ -23,20 +23,20 @@ const LEVEL_TICKS: usize = 3;
 const BEYOND_ANY_WINDOW: u64 = 64;
 /// Each move delays clients. So a node that has sent them away is named again only once it has been
 /// well for this long, while a sibling has them. That doubles with each relapse, up to a limit.
-const PROBATION_TICKS: RangeInclusive<u32> = 25..=400;
+const PROBATION_TICKS: RangeInclusive<u32> = 40..=640;
 /// Relapses are forgotten after this long.
-const FORGIVEN_TICKS: u32 = 750;
+const FORGIVEN_TICKS: u32 = 1_200;
 /// Clients sit out a restore that is shorter than this.
-const RESTORING_TICKS: u32 = 50;
+const RESTORING_TICKS: u32 = 80;
 /// The same in a reconfiguration, until a sibling is seen to be fit. All nodes restore at once then, and
 /// a consumer that loses every broker reads records again.
-const RECONFIGURING_TICKS: u32 = 250;
+const RECONFIGURING_TICKS: u32 = 400;
 /// A peer that is no longer up has answered its clients after this long.
-const LINGERING_TICKS: u32 = 50;
+const LINGERING_TICKS: u32 = 80;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
-const CUT_OFF_TICKS: u32 = 10;
+const CUT_OFF_TICKS: u32 = 16;
 /// The same with half or more. That may be the side which goes on once the log servers have voted.
-const HALVED_TICKS: u32 = 40;
+const HALVED_TICKS: u32 = 64;
 
 /// The time between two ticks.
 pub(super) fn tick(nodes: usize) -> Duration {
@@ -166,6 +166,13 @@ impl Presence {
         self.peers.contains_key(&peer) && self.lately_up.contains_key(&peer)
     }
 
+    /// Of a shard's replicas, the one that was up last, if that was a moment ago. Clients gain nothing
+    /// by leaving it for no other, and some then sleep for a second.
+    pub fn last_up_of(&self, shard: ShardId) -> Option<NodeId> {
+        let replicas = self.lately_up.iter().filter(|(peer, _)| peer.shard == shard);
+        replicas.min_by_key(|(_, ticks)| **ticks).map(|(peer, _)| *peer)
+    }
+
     /// Whether a peer takes some node for down, which may be this one.
     pub fn may_be_missed(&self) -> bool {
         self.peers.values().any(|(beat, _)| beat.misses_a_peer)
@@ -225,8 +232,6 @@ impl Presence {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::ShardId;
-
     use super::*;
 
     const OWN: NodeId = NodeId { shard: ShardId(0), replica: 0 };
@@ -320,7 +325,7 @@ mod tests {
     #[test]
     fn a_node_that_keeps_falling_behind_waits_longer_each_time_unless_its_sibling_fails() {
         let mut presence = Presence::default();
-        for (done, ticks) in [(1000, 25), (2000, 50), (3000, 100)] {
+        for (done, ticks) in [(1000, 40), (2000, 80), (3000, 160)] {
             pass(&mut presence, 1, 2, done - 500, Some(done));
             pass(&mut presence, ticks - 1, 2, done, Some(done));
             assert!(presence.is_open() && !presence.beat().is_fit);

@@ -9,7 +9,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Openness, Topic};
 use ledgerline_protocol::topics::PartitionId;
-use ledgerline_protocol::{LaneId, Partition, StreamTopic};
+use ledgerline_protocol::{LaneId, NodeId, Partition, StreamTopic};
 use ledgerline_support::Beat;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -21,7 +21,7 @@ use crate::gateway::{Gateway, Standing};
 
 /// A node that stops says so for this many ticks before it closes. Its clients then ask a peer where
 /// to go, and an answer that still named this node would cost some of them 5 s.
-const FAREWELL_TICKS: u32 = 3;
+const FAREWELL_TICKS: u32 = 5;
 
 pub(super) struct View {
     pub config: Config,
@@ -99,6 +99,11 @@ impl View {
         let configuration = &standing.identity.configuration;
         let names_itself = is_open && !presence.is_on_probation();
         let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
+        let ids = || configuration.members.iter().map(|member| member.id);
+        let served = BTreeSet::from_iter(ids().filter(|&id| is_up(id)).map(|id| id.shard));
+        let is_named = |id: NodeId| {
+            is_up(id) || !served.contains(&id.shard) && presence.last_up_of(id.shard) == Some(id)
+        };
         let may_owe = |id| presence.lingers(id) || id == standing.bulletins.own;
         let others = || configuration.members.iter().filter(|member| member.name != self.name);
         let is_last = (self.stopping.is_cancelled() || !names_itself)
@@ -112,7 +117,7 @@ impl View {
             successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
             history: self.ledger.records.history(),
-            are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
+            are_up: ids().map(is_named).collect(),
             may_owe_answers: configuration
                 .members
                 .iter()

@@ -29,7 +29,7 @@ func nativeSettings() []kgo.Opt {
 		kgo.MetadataMinAge(10 * time.Millisecond),
 		kgo.MetadataMaxAge(50 * time.Millisecond),
 		// A request for metadata may itself go to a silent node.
-		kgo.RequestTimeoutOverhead(150 * time.Millisecond),
+		kgo.RequestTimeoutOverhead(120 * time.Millisecond),
 		kgo.Dialer(patience.dial),
 		kgo.WithHooks(patience),
 		// A few quick tries find a live node. More would let commits that time out at a slow ledger

@@ -59,6 +59,9 @@ pub struct Summary {
     pub p99_ms: f64,
     /// The 99.9th percentile.
     pub p999_ms: f64,
+    /// The 99.99th percentile.
+    #[serde(default)]
+    pub p9999_ms: f64,
     /// The highest latency.
     pub max_ms: f64,
     /// The highest 99th percentile of any one second's events.
@@ -234,6 +237,7 @@ impl Summary {
             p50_ms: latency.quantile_ms(0.5),
             p99_ms: latency.quantile_ms(0.99),
             p999_ms: latency.quantile_ms(0.999),
+            p9999_ms: latency.quantile_ms(0.9999),
             max_ms: latency.quantile_ms(1.0),
             worst_second_p99_ms: second_p99s.fold(0.0, f64::max),
             slow_seconds: slow.map(|(second, _)| second).collect(),

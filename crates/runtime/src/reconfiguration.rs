@@ -138,9 +138,11 @@ impl Watch<'_> {
         }
         let approved_at = Instant::now();
         let ended = async {
+            let mut completions = self.gateway.completions();
             while !self.has_ended(&newest).await {
                 let is_late = approved_at.elapsed() > USUAL_SWITCH;
-                sleep(if is_late { OPEN_POLL } else { SWITCH_POLL }).await;
+                let poll = if is_late { OPEN_POLL } else { SWITCH_POLL };
+                _ = timeout(poll, completions.changed()).await;
             }
         };
         tokio::select! {

@@ -216,6 +216,11 @@ impl Gateway {
         self.state.send_replace(State::Waiting(phase));
     }
 
+    /// Whether the latest replica has caught up, even if it has ended since.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        *self.has_caught_up.borrow()
+    }
+
     /// Keeps new requests from the running replica, and returns once it has answered all others.
     pub(crate) async fn drain(&self) {
         self.state.send_modify(|state| {

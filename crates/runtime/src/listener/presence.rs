@@ -31,6 +31,8 @@ const RESTORING_TICKS: u32 = 80;
 /// The same in a reconfiguration, until a sibling is seen to be fit. All nodes restore at once then, and
 /// a consumer that loses every broker reads records again.
 const RECONFIGURING_TICKS: u32 = 400;
+/// Its peers get this much longer than this node to be fit again after a reconfiguration.
+const STRAGGLING_TICKS: u32 = 20;
 /// A peer that is no longer up has answered its clients after this long.
 const LINGERING_TICKS: u32 = 80;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
@@ -73,6 +75,8 @@ pub(super) struct Presence {
     restoring_ticks: u32,
     /// If its restore is for a reconfiguration, at how many of its ticks a sibling has seemed fit.
     overtaken_ticks: Option<u32>,
+    /// For how much longer peers may be restoring for a reconfiguration.
+    straggling_ticks: u32,
     /// For how long it has missed nodes that can go on without it, with no sign of a working ledger.
     doubtful_ticks: u32,
     /// Whether a peer has fallen silent since the last such sign.
@@ -105,6 +109,11 @@ impl Presence {
         }
         // The beats of the old configuration still count for a few ticks.
         let all_may_restore = self.overtaken_ticks.is_some_and(|ticks| ticks <= SILENT_TICKS);
+        self.straggling_ticks = if all_may_restore {
+            STRAGGLING_TICKS
+        } else {
+            self.straggling_ticks.saturating_sub(1)
+        };
         let patience_ticks = if all_may_restore { RECONFIGURING_TICKS } else { RESTORING_TICKS };
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
         self.may_be_a_stall = is_cut_off && !self.lags && 2 * (self.peers.len() + 1) > nodes;
@@ -164,6 +173,12 @@ impl Presence {
     /// Whether a peer runs, and may still owe its clients answers.
     pub fn lingers(&self, peer: NodeId) -> bool {
         self.peers.contains_key(&peer) && self.lately_up.contains_key(&peer)
+    }
+
+    /// Whether a peer was up until a reconfiguration that has just begun or ended. It holds its clients'
+    /// requests meanwhile, and nodes that took it for down at different times would toss them about.
+    pub fn is_reconfiguring(&self, peer: NodeId) -> bool {
+        self.straggling_ticks > 0 && self.lately_up.contains_key(&peer)
     }
 
     /// Of a shard's replicas, the one that was up last, if that was a moment ago. Clients gain nothing
@@ -358,6 +373,18 @@ mod tests {
             }
             assert_eq!(presence.is_open(), sibling.is_none());
         }
+    }
+
+    #[test]
+    fn a_peer_that_hangs_up_in_a_reconfiguration_is_given_a_moment_to_return() {
+        let mut presence = Presence::default();
+        presence.handle_tick(Some(Sight { will_reconfigure: true, ..sight(2, 1, Some(1)) }));
+        presence.handle_hang_up(SIBLING);
+        (0..RESTORING_TICKS).for_each(|_| presence.handle_tick(None));
+        pass(&mut presence, STRAGGLING_TICKS - 1, 2, 1, None);
+        assert!(presence.is_reconfiguring(SIBLING) && !presence.is_up(SIBLING));
+        pass(&mut presence, 1, 2, 1, None);
+        assert!(!presence.is_reconfiguring(SIBLING));
     }
 
     fn hear(presence: &mut Presence, is_fit: bool, misses_a_peer: bool) {

@@ -102,7 +102,9 @@ impl View {
         let ids = || configuration.members.iter().map(|member| member.id);
         let served = BTreeSet::from_iter(ids().filter(|&id| is_up(id)).map(|id| id.shard));
         let is_named = |id: NodeId| {
-            is_up(id) || !served.contains(&id.shard) && presence.last_up_of(id.shard) == Some(id)
+            is_up(id)
+                || presence.is_reconfiguring(id)
+                || !served.contains(&id.shard) && presence.last_up_of(id.shard) == Some(id)
         };
         let may_owe = |id| presence.lingers(id) || id == standing.bulletins.own;
         let others = || configuration.members.iter().filter(|member| member.name != self.name);

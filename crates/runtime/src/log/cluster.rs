@@ -48,6 +48,8 @@ pub(crate) struct Setup {
     pub bulletins: Bulletins,
     /// A replay for an export reads no source, so no fault of Kafka's settings stops it.
     pub only_replays: bool,
+    /// Whether this process made the node's last deposition for a replica, and has not stood down.
+    pub has_deposed: bool,
     pub replay: Replay,
     /// The checkpoint that it resumes from.
     pub checkpoint: Checkpoint,

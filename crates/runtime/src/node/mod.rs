@@ -12,6 +12,7 @@
 pub(crate) mod array_keys;
 mod expiring;
 mod placements;
+mod prepare;
 mod refusals;
 mod start;
 mod upgrade;
@@ -27,7 +28,7 @@ use futures::future::BoxFuture;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig, SettingsRecord};
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Stop;
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
@@ -37,8 +38,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::start::Role;
-use self::warm_up::warm_up_or_start_over;
+use self::prepare::Occasion;
 use crate::backup::FenceWatch;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
@@ -48,7 +48,7 @@ use crate::reconfiguration::{Watch, check_successor_exists};
 use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
-use crate::{MemoryGauge, checkpoint, defaults};
+use crate::{MemoryGauge, checkpoint};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
 pub const ORDER_LOG_FOLDER: &str = "order-log";
@@ -77,6 +77,8 @@ pub struct Node {
     agrees_with: parking_lot::Mutex<Option<(ledgerline_protocol::Build, u32)>>,
     /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
     has_asked_for_rebuild: AtomicBool,
+    /// Whether a replica has just ended that had caught up.
+    had_caught_up: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
     has_had_feeds: AtomicBool,
 }
@@ -113,6 +115,7 @@ impl Node {
             last_start: None.into(),
             agrees_with: None.into(),
             has_asked_for_rebuild: AtomicBool::new(false),
+            had_caught_up: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
         })
     }
@@ -305,8 +308,16 @@ impl Node {
             self.note_configuration(&identity, before);
             match id {
                 Some(id) => {
-                    let is_cold = before.is_none() || is_mending;
-                    let outcome = self.take_part(ledger, &identity, id, is_cold, stopping).await;
+                    let had_caught_up = self.had_caught_up.swap(false, Relaxed);
+                    let occasion = match before.filter(|_| !is_mending) {
+                        None => Occasion::ColdStart,
+                        Some((_, None)) => Occasion::Joining,
+                        Some((last, _)) if last != configuration && had_caught_up => {
+                            Occasion::Reconfiguration
+                        }
+                        Some(_) => Occasion::StateSync,
+                    };
+                    let outcome = self.take_part(ledger, &identity, id, occasion, stopping).await;
                     is_mending = self.mend(ledger, outcome, is_mending).await?;
                 }
                 None if before.is_some_and(|(_, id)| id.is_some()) => {
@@ -388,7 +399,7 @@ impl Node {
         ledger: &Ledger,
         identity: &Identity,
         id: NodeId,
-        is_cold: bool,
+        occasion: Occasion,
         stopping: &CancellationToken,
     ) -> Result<()> {
         let settings = SettingsWatch {
@@ -398,38 +409,7 @@ impl Node {
             store: &ledger.checkpoint_store,
             gateway: &self.gateway,
         };
-        let start = async {
-            let application = identity.version_in(&self.application)?;
-            self.gateway.close(Phase::Restoring);
-            self.stand_down(ledger).await;
-            let store = &ledger.checkpoint_store;
-            patiently(|| store.check_forms(identity, application)).await?;
-            let has_right_widths =
-                array_keys::check_widths_at_a_start(application, identity, store).await?;
-            let slots = identity.layout.slots_of(id.shard);
-            upgrade::check((identity, application), slots, store).await?;
-            patiently(|| store.raise_format(identity.configuration.number)).await?;
-            defaults::adopt(store, application).await?;
-            if is_cold {
-                warm_up_or_start_over(ledger, &self.config, identity, id).await?;
-            }
-            let state_store = ledger.state_stores.of(identity, id.shard).await?;
-            if has_right_widths && !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
-                let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
-                self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
-            }
-            // A replay only borrows this node's name, and its file may be anybody's.
-            let record = match self.only_replays {
-                true => patiently(|| store.settings()).await?,
-                false => Some(settings.join().await?),
-            };
-            let record =
-                record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone()));
-            let role = Role { identity, id, application, state_store, settings: &record };
-            let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
-            let Role { state_store, .. } = role;
-            anyhow::Ok(started.map(|started| (started, state_store, record)))
-        };
+        let start = self.prepare_replica(ledger, (identity, id), occasion, &settings);
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());
@@ -464,6 +444,7 @@ impl Node {
             }
             _ => false,
         };
+        self.had_caught_up.store(self.gateway.has_caught_up(), Relaxed);
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
         let (ending, vouched) = ending?;

@@ -1,6 +1,7 @@
 //! Connecting a new replica to its log, mesh, checkpointer and workers. They last until its next
 //! state sync.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,13 +13,15 @@ use ledgerline_checkpoints::topics::Catalog;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, SettingsRecord};
-use ledgerline_engine::{Issuer, Replica, Setup, Spill};
+use ledgerline_engine::{Issuer, Replica, RestoredKeys, Setup, Spill};
 use ledgerline_mesh::Mesh;
+use ledgerline_protocol::topics::Sequences;
 use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Pedigree};
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
+use super::prepare::Occasion;
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::backup::archiver::Archiver;
 use crate::calendar::{Duty, Timekeeper};
@@ -45,18 +48,28 @@ pub(super) struct Role<'a> {
     pub application: &'a Arc<Application>,
     pub state_store: Arc<StateStore>,
     pub settings: &'a SettingsRecord,
+    pub budget: Budget,
+    pub occasion: Occasion,
+}
+
+struct Office {
+    sentry: Arc<Sentry>,
+    issuer: Issuer,
+    sequences: BTreeMap<Partition, Sequences>,
+    catalogs: Vec<Catalog>,
 }
 
 impl Node {
-    /// Restores the state store, and connects a new replica to everything around it. `None` if the
-    /// configuration has ended meanwhile, the checkpoint is no longer kept, or a table must be
-    /// restored again.
+    /// Connects a new replica to everything around it. `None` if the checkpoint that was restored is
+    /// no longer kept, or a table must be restored again.
     pub(super) async fn start_replica(
         &self,
         role: &Role<'_>,
+        (checkpoint, keys): (Checkpoint, RestoredKeys),
         checkpoint_store: &CheckpointStore,
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
-        let Role { identity, id: node, application, ref state_store, settings } = *role;
+        let Role { identity, id: node, application, ref state_store, settings, occasion, .. } =
+            *role;
         let followed = self.config.following(&settings.for_replicas());
         self.gateway.clocks.set_window(followed.idempotency_window());
         let configuration = identity.configuration.number;
@@ -69,43 +82,19 @@ impl Node {
                  edited [change_feed] and not applied it, run `layout apply`"
             );
         }
-        let place = (&identity.layout, node.shard);
-        let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
-        checkpoint_store.keep_spares(key_bytes, result_bytes);
-        let restore =
-            checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
-        let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };
         let versions = (&self.application, application.version());
-        placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
-            .await?;
-        let room = (&*self.own.dir, self.budget(role).expiring_bytes());
+        let place = (&*self.own.name, &identity.configuration);
+        let check_placements = placements::check(versions, place, checkpoint_store);
+        let room = (&*self.own.dir, role.budget.expiring_bytes());
         let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch, room);
-        let Some(expiring) = expiring.await? else { return Ok(None) };
-        self.gateway.note_complete(checkpoint.epoch);
-        let (ledger, application) = (identity.ledger, application.clone());
-        let tenure = Tenure {
-            ledger,
-            configuration,
-            application: application.clone(),
-            checkpoint_store: checkpoint_store.clone(),
-            samples: self.gateway.samples.clone(),
+        let take_office = self.take_office(role, &checkpoint, checkpoint_store);
+        let (((), expiring), office) =
+            occasion.both(occasion.both(check_placements, expiring), take_office).await?;
+        let Some((expiring, Office { sentry, issuer, sequences, catalogs })) = expiring.zip(office)
+        else {
+            return Ok(None);
         };
-        let own = (&*self.own.name, &*self.own.dir);
-        let cases_before = self.gateway.quarantine.fence();
-        let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
-        // A replica that was not fenced in time may have run an event that has been rejected since.
-        if sentry.cases != cases_before {
-            let store = state_store.clone();
-            if spawn_blocking(move || store.writer().forget_rows_after(Epoch(0))).await?? {
-                return Ok(None);
-            }
-        }
-
-        if !self.only_replays {
-            patiently(|| self.gateway.backups.look_for_lease(checkpoint_store)).await?;
-        }
-        let mut issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
-        issuer.refusal = self.refusal((issuer.build, role), &checkpoint, checkpoint_store).await?;
+        let (ledger, application) = (identity.ledger, application.clone());
         if issuer.refusal.is_none() {
             if node.shard.0 == 0 && !self.only_replays {
                 let members = identity.configuration.members.iter();
@@ -115,10 +104,7 @@ impl Node {
             }
             self.gateway.samples.note_running(issuer.build, application.clone());
         }
-        let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
-        let (place, histories) = ((checkpoint.epoch, node.shard), issuer.histories.clone());
-        let sequences = topics::restore(logs, checkpoint_store, place, histories, topics_bytes);
-        let Some((sequences, catalogs)) = sequences.await? else { return Ok(None) };
+        let (logs, topics_bytes) = (&self.gateway.topics, role.budget.topics_bytes());
         let upkeep = topics::Upkeep {
             logs: logs.clone(),
             store: checkpoint_store.clone(),
@@ -138,7 +124,7 @@ impl Node {
         let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins.clone(), &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
-            self.budget(role).spill_bytes(),
+            role.budget.spill_bytes(),
             self.memory(),
             inputs.clone(),
         ));
@@ -176,7 +162,7 @@ impl Node {
             _topics_upkeep: upkeep.start(self.gateway.completions()),
             workers: Workers::start(
                 (self.config.cores(), identity.layout.scheduler),
-                self.budget(role).executors_at_once(),
+                role.budget.executors_at_once(),
                 state_store.clone(),
                 self.memory(),
                 sentry.clone(),
@@ -189,7 +175,7 @@ impl Node {
             configuration,
             layout: identity.layout.clone(),
             node,
-            settings: followed.settings(self.budget(role)),
+            settings: followed.settings(role.budget),
             spill: Spill::shared(spiller),
             threads: start_threads(
                 self.config.cores(),
@@ -238,6 +224,49 @@ impl Node {
         )))
     }
 
+    /// Reads what else the ledger has recorded for a replica that resumes from `checkpoint`.
+    async fn take_office(
+        &self,
+        role @ Role { identity, occasion, .. }: &Role<'_>,
+        checkpoint: &Checkpoint,
+        store: &CheckpointStore,
+    ) -> Result<Option<Office>> {
+        self.gateway.note_complete(checkpoint.epoch);
+        let tenure = Tenure {
+            ledger: identity.ledger,
+            configuration: identity.configuration.number,
+            application: role.application.clone(),
+            checkpoint_store: store.clone(),
+            samples: self.gateway.samples.clone(),
+        };
+        let own = (&*self.own.name, &*self.own.dir);
+        let cases_before = self.gateway.quarantine.fence();
+        let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
+        // A replica that was not fenced in time may have run an event that has been rejected since.
+        if sentry.cases != cases_before {
+            let tables = role.state_store.clone();
+            if spawn_blocking(move || tables.writer().forget_rows_after(Epoch(0))).await?? {
+                return Ok(None);
+            }
+        }
+        let look_for_lease = async {
+            match self.only_replays {
+                true => Ok(()),
+                false => patiently(|| self.gateway.backups.look_for_lease(store)).await,
+            }
+        };
+        let build = Build(crate::poison::build().await?);
+        let issuer = issuer(store, build, self.has_regrouped.swap(false, Relaxed));
+        let refusal = self.refusal((build, role), checkpoint, store);
+        let (((), issuer), refusal) =
+            occasion.both(occasion.both(look_for_lease, issuer), refusal).await?;
+        let (place, histories) = ((checkpoint.epoch, role.id.shard), issuer.histories.clone());
+        let (logs, room_bytes) = (&self.gateway.topics, role.budget.topics_bytes());
+        let topics = topics::restore(logs, store, place, histories, room_bytes).await?;
+        let issuer = Issuer { refusal, ..issuer };
+        Ok(topics.map(|(sequences, catalogs)| Office { sentry, issuer, sequences, catalogs }))
+    }
+
     /// `serve` turns on the feeds that its file lists. An export from before then would miss changes.
     fn awaited_feed(&self, Role { identity, application, .. }: &Role) -> Option<String> {
         let is_off = |name: &&String| {
@@ -248,11 +277,6 @@ impl Node {
         let has_had_feeds = self.has_had_feeds.fetch_or(table.is_none(), Relaxed);
         let waits = !(has_had_feeds || self.config.is_cluster() || self.only_replays);
         table.filter(|_| waits).map(|table| format!("{table}.changes"))
-    }
-
-    fn budget(&self, role: &Role) -> Budget {
-        Budget::new(self.config.memory_bytes(), role.application, &role.identity.layout)
-            .scaled_down(self.config.tuning.scaled_down)
     }
 
     async fn start_log(
@@ -271,13 +295,14 @@ impl Node {
         if self.config.is_cluster() {
             let setup = cluster::Setup {
                 config: self.config.following(&role.settings.current),
-                budget: self.budget(role),
+                budget: role.budget,
                 application: Arc::clone(application),
                 identity: Identity::clone(identity),
                 own: self.own.clone(),
                 shard: id.shard,
                 bulletins: bulletins.clone(),
                 only_replays: self.only_replays,
+                has_deposed: role.occasion == Occasion::Reconfiguration,
                 replay: self.replay.clone(),
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
@@ -310,7 +335,7 @@ impl Node {
             store: checkpoint_store.clone(),
             log: Arc::downgrade(log),
         };
-        let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
+        let (topics, room_bytes) = (self.gateway.topics.clone(), role.budget.topics_bytes());
         Checkpointer::start(checkpoint::Setup {
             state_store: role.state_store.clone(),
             checkpoint_store: checkpoint_store.clone(),
@@ -350,21 +375,24 @@ impl Node {
     }
 }
 
-async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Result<Issuer> {
-    let changes = patiently(|| checkpoint_store.accepted_changes()).await?;
-    let losses = patiently(|| checkpoint_store.log_losses()).await?.accepted;
-    let cases = patiently(|| checkpoint_store.cases(&[])).await?;
+async fn issuer(store: &CheckpointStore, build: Build, has_regrouped: bool) -> Result<Issuer> {
+    let (changes, losses, cases, histories, published_ends) = tokio::try_join!(
+        patiently(|| store.accepted_changes()),
+        patiently(|| store.log_losses()),
+        patiently(|| store.cases(&[])),
+        patiently(|| store.histories()),
+        patiently(|| store.published_ends()),
+    )?;
     let rejected = cases.iter().filter(|case| case.finding == Some(Finding::Poison));
     let verdicts = rejected.map(|case| case.call.epoch).collect();
     let is_fenced = cases.last().is_some_and(|case| case.finding.is_none());
-    let build = Build(crate::poison::build().await?);
     Ok(Issuer {
         build,
         has_regrouped,
         refusal: None,
-        waivers: changes + losses,
-        histories: patiently(|| checkpoint_store.histories()).await?,
-        published_ends: patiently(|| checkpoint_store.published_ends()).await?,
+        waivers: changes + losses.accepted,
+        histories,
+        published_ends,
         verdicts,
         is_fenced,
     })

@@ -195,7 +195,6 @@ async fn produce(
             let verdict = world.history.numbered(&events, first.cast_unsigned());
             world.expect(verdict);
         });
-        say(&format!("DBG acked {} {first}+{}", partition.index, events.len()));
         (caller.failures, base_sequence) = (0, base_sequence + events.len() as i32);
         events.clear();
     }
@@ -237,7 +236,6 @@ async fn consume(
             retry(&mut caller, &mut routes, port).await;
             continue;
         };
-        say(&format!("DBG fetched {} {next} hw {} at {port}", partition.index, data.high_watermark));
         caller.failures = 0;
         for batch in Batches::new(data.records.as_deref().unwrap_or_default()) {
             let batch = batch.expect("a node serves whole batches");

@@ -28,7 +28,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_checkpoints::patiently;
+use ledgerline_checkpoints::{Deposition, patiently};
 use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, ClockReadings};
@@ -86,7 +86,15 @@ impl OrderLog {
     pub(super) async fn start(setup: &Arc<Setup>, tasks: &mut Tasks) -> Result<OrderLog> {
         let Setup { config, identity, own, shard, checkpoint_store, .. } = &**setup;
         let client = config.log_client(identity.ledger)?;
-        creation::find_or_create(&client, config, identity, checkpoint_store).await?;
+        let find = creation::find_or_create(&client, config, identity, checkpoint_store);
+        let recall = async {
+            let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
+            Ok((accepted, patiently(|| checkpoint_store.deposition(&own.name, accepted)).await?))
+        };
+        let ((), (accepted, deposed)) = match setup.has_deposed {
+            true => tokio::try_join!(find, recall)?,
+            false => (find.await?, recall.await?),
+        };
         let (follower, listed, store) =
             (client.clone(), config.log_servers.clone(), checkpoint_store.clone());
         tasks.spawn(async move {
@@ -94,8 +102,10 @@ impl OrderLog {
                 |servers: Option<Vec<_>>| servers.iter().for_each(|it| follower.configure(it));
             match follow_servers(&listed, &store, configure).await {}
         });
-        let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
-        let deposed = patiently(|| checkpoint_store.deposition(&own.name, accepted)).await?;
+        let inherited = match &deposed.0 {
+            Deposition::Reading(timelines) if setup.has_deposed => timelines.clone(),
+            _ => Vec::new(),
+        };
         let last_read = LastRead {
             path: own.dir.join(LAST_READ_FILE),
             ledger: identity.ledger,
@@ -113,6 +123,7 @@ impl OrderLog {
             provenance: noted,
             ran: watch::Sender::new(ran),
             deposed: Mutex::default(),
+            inherited: inherited.into(),
             checked: watch::Sender::default(),
             wanted,
             accepted_losses: last_read.accepted_losses.clone(),
@@ -121,7 +132,8 @@ impl OrderLog {
         });
         // The check of its lanes holds any other replica back until it has deposed. This one would
         // run epochs at once, while the store still says that no lane need wait for it.
-        if identity.layout.lanes_of(*shard).next().is_none() {
+        let stands = !witnesses.inherited.lock().is_empty();
+        if identity.layout.lanes_of(*shard).next().is_none() && !stands {
             witnesses.depose(&[]).await?;
         }
         tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));

@@ -33,7 +33,15 @@ impl Witnesses {
             return Ok(());
         }
         let mut deposed = self.deposed.lock().await;
+        let is_inherited = |(lane, timeline): &(LaneId, u64)| {
+            !deposed.contains_key(lane) && self.inherited.lock().contains(timeline)
+        };
+        let is_said = !current.is_empty() && current.iter().all(is_inherited);
         deposed.extend(current.iter().copied());
+        if is_said {
+            return Ok(());
+        }
+        self.inherited.lock().clear();
         // A node that was cut off while a loss was accepted must go on counting as a witness.
         let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
         self.accepted_losses.store(accepted, Relaxed);

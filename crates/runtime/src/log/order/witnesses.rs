@@ -57,6 +57,8 @@ pub(super) struct Witnesses {
     pub ran: watch::Sender<Epoch>,
     /// The timelines that this replica's deposition names.
     pub deposed: Mutex<BTreeMap<LaneId, u64>>,
+    /// Those that the deposition of this process's last replica names, until this one replaces it.
+    pub inherited: parking_lot::Mutex<Vec<u64>>,
     /// The timelines whose records the replica may have. Until the first check, it is empty.
     pub checked: watch::Sender<BTreeSet<u64>>,
     /// Records that were read from other timelines than those.

@@ -86,10 +86,10 @@ fn reuse_of(id: &str) -> Value {
 
 /// What `second` is told after `first`: `same`, `alike` if it gets the first outcome with
 /// `body_differs`, or `reused`.
-fn verdict(first: &str, second: &str) -> &'static str {
-    let mut ledger = ledger();
+fn verdict(first: impl AsRef<[u8]>, second: impl AsRef<[u8]>) -> &'static str {
+    let (first, mut ledger) = (first.as_ref(), ledger());
     let mut repeat = repeat_of(ledger.send("adds", first));
-    assert_eq!(repeat["status"], "applied", "{first}");
+    assert_eq!(repeat["status"], "applied", "{}", first.escape_ascii());
     let total_before = total(&ledger);
     let answer = ledger.send("adds", second);
     assert_eq!((ledger.send("adds", first), total(&ledger)), (repeat.clone(), total_before));
@@ -139,7 +139,7 @@ fn an_id_is_rejected_as_reused_only_if_a_value_that_the_stream_reads_differs() {
     }
     for held in ["0", "null"] {
         let variant = |name: &str| format!(r#"{{"id":"a","says":{{"of":{{"{name}":{held}}}}}}}"#);
-        assert_eq!(verdict(&variant("Card"), &variant("Wallet")), "reused");
+        assert_eq!(verdict(variant("Card"), variant("Wallet")), "reused");
     }
 }
 
@@ -157,6 +157,44 @@ fn an_unread_member_that_no_type_could_hold_does_not_make_a_retry_another_event(
             let second = first.replacen(old, new, 1);
             assert_eq!(verdict(&first, &second), expected, "{second}");
         }
+    }
+}
+
+#[test]
+fn an_unread_member_that_is_not_utf8_does_not_make_a_retry_another_event() {
+    let event = |memo: &[u8], rest: &str| {
+        [br#"{"id":"a","memo":["caf"#, memo, br#""],"#, rest.as_bytes(), b"}"].concat()
+    };
+    let first = event(b"\xe9", r#""amount":100,"try":1"#);
+    for (memo, rest, expected) in [
+        (&b"\xe9"[..], r#" "try": 1, "amount": 100"#, "same"),
+        (b"\xe9", r#""amount":100,"try":2"#, "alike"),
+        (b"\xe8", r#""amount":100,"try":1"#, "alike"),
+        (b"\x7f", r#""amount":100,"try":1"#, "alike"),
+        ("é".as_bytes(), r#""amount":100,"try":1"#, "alike"),
+        (b"\xe9", r#""amount":101,"try":1"#, "reused"),
+    ] {
+        let second = event(memo, rest);
+        assert_eq!([verdict(&first, &second), verdict(&second, &first)], [expected; 2], "{rest}");
+    }
+}
+
+#[test]
+fn an_only_member_that_is_null_or_zero_may_be_left_out_but_not_renamed() {
+    let event = |object: &str| format!(r#"{{"id":"a","says":{{"of":[{object}]}},"amount":1}}"#);
+    for (one, other, expected) in [
+        (r#"{"x":null}"#, "{}", "alike"),
+        (r#"{"x":0}"#, "{}", "alike"),
+        (r#"{"x":0}"#, r#"{"x":0,"y":false}"#, "alike"),
+        (r#"{"x":0}"#, r#"{"y":0}"#, "reused"),
+        (r#"{"x":{}}"#, "{}", "reused"),
+        (r#"{"x":{"y":0}}"#, r#"{"z":{}}"#, "reused"),
+        (r#"{"x":null}"#, r#"{"x":1}"#, "reused"),
+        (r#"{"x":null}"#, "null", "reused"),
+        (r#"{"x":0},{"y":0}"#, r#"{"y":0},{"x":0}"#, "reused"),
+    ] {
+        let (one, other) = (event(one), event(other));
+        assert_eq!([verdict(&one, &other), verdict(&other, &one)], [expected; 2], "{one} {other}");
     }
 }
 

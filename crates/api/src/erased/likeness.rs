@@ -24,6 +24,11 @@ type MemberDigest = [u8; 6];
 type NameDigest = [u8; 3];
 /// The record's key is listed as a member of this name, which is not UTF-8 and so no real one's.
 const KEY_NAME: &[u8] = b"\xffkey";
+/// Likewise for a second digest of the member before it, which also goes by its [variants](ValueDigests::bare).
+const VARIANTS_NAME: &[u8] = b"\xffvariants";
+/// Takes the place of each byte that is not UTF-8 while JSON is split into members. It is valid only
+/// within a string.
+const STAND_IN: u8 = 0x7f;
 
 /// What a later event is to the first one with its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,24 +60,26 @@ impl<'a> Likeness<'a> {
         let start = out.len();
         out.extend([0; 9]);
         let mut count = 0;
-        let values = [Reading::Whole, Reading::ByMember].into_iter().find_map(|reading| {
+        let values = [false, true].into_iter().find_map(|is_by_member| {
             count = 0;
             out.truncate(start + 9);
-            digest_of_values(value, reading, &mut |member| {
+            digest_of_values(value, is_by_member, &mut |name, value| {
                 count += 1;
                 if count <= MOST_MEMBERS {
-                    out.extend(member);
+                    out.extend(member_digest(name, value.bare));
+                    if value.loose != value.bare {
+                        out.extend(member_digest(VARIANTS_NAME, value.loose));
+                    }
                 }
             })
         });
         if count > MOST_MEMBERS || values.is_none() {
-            count = 0;
             out.truncate(start + 9);
         }
         if let Some(key) = key {
-            count += 1;
             out.extend(member_digest(KEY_NAME, xxh3_64(key)));
         }
+        let count = (out.len() - start - 9) / size_of::<MemberDigest>();
         let packed = super::once::digest(packed);
         let values = values.unwrap_or_else(|| super::once::digest(value));
         out[start..start + 8].copy_from_slice(&(values << 32 | packed >> 32).to_le_bytes());
@@ -102,7 +109,7 @@ impl<'a> Likeness<'a> {
             Resemblance::Other
         } else if difference >> 32 == 0 || difference << 32 == 0 {
             Resemblance::Same
-        } else if self.members_that(read).is_some_and(|own| Some(own) == first.members_that(read)) {
+        } else if are_alike(&self.members_that(read), &first.members_that(read)) {
             Resemblance::Alike
         } else {
             Resemblance::Other
@@ -113,13 +120,29 @@ impl<'a> Likeness<'a> {
         self.members.last().filter(|member| member.starts_with(&name_digest(KEY_NAME)))
     }
 
-    /// Those that are read, in order of their digests. `None` if it has no such list.
-    fn members_that(self, read: &ReadMembers) -> Option<Vec<MemberDigest>> {
-        let members = &self.members[..self.members.len() - usize::from(self.key().is_some())];
-        let mut members = Vec::from_iter(members.iter().copied().filter(|member| read.has(member)));
+    /// Those that are read, in order of their digests. There are none if it has no such list.
+    fn members_that(self, read: &ReadMembers) -> Vec<Member> {
+        let all = &self.members[..self.members.len() - usize::from(self.key().is_some())];
+        let (mut all, variants_name) = (all.iter().copied().peekable(), name_digest(VARIANTS_NAME));
+        let mut members = Vec::new();
+        while let Some(bare) = all.next() {
+            let with_variants = all.next_if(|next| next.starts_with(&variants_name));
+            members.extend(read.has(&bare).then_some((bare, with_variants)));
+        }
         members.sort_unstable();
-        (!members.is_empty()).then_some(members)
+        members
     }
+}
+
+/// A member's digest without its variants, and with them if it has any.
+type Member = (MemberDigest, Option<MemberDigest>);
+
+/// No enum can be read from an object without a member, so variants count only if both events have some.
+fn are_alike(own: &[Member], first: &[Member]) -> bool {
+    let is_alike = |(own, first): (&Member, &Member)| {
+        own.0 == first.0 && own.1.zip(first.1).is_none_or(|(own, first)| own == first)
+    };
+    !own.is_empty() && own.len() == first.len() && own.iter().zip(first).all(is_alike)
 }
 
 /// The top-level members that a stream's events read. If they are unknown, it may be any.
@@ -179,31 +202,47 @@ fn member_digest(name: &[u8], value: u64) -> MemberDigest {
 
 /// How an event's JSON is parsed. Both ways give the same digests.
 #[derive(Clone, Copy)]
-enum Reading {
+enum Reading<'j> {
     Whole,
     /// This is slower, but gets past a member that serde can only skip, such as a string with half an
-    /// emoji. Its text then stands for its value.
-    ByMember,
+    /// emoji. Its bytes then stand for its value. The parser is given a copy with [stand-ins](STAND_IN).
+    ByMember {
+        original: &'j [u8],
+        copy: &'j [u8],
+    },
 }
 
+/// Is given each top-level member's name and digests.
+type EachMember<'e> = &'e mut dyn FnMut(&[u8], ValueDigests);
+
 /// The digest of a JSON, Avro or Protobuf event, whose top-level members go to `each`.
-fn digest_of_values(
-    value: &[u8],
-    reading: Reading,
-    each: &mut dyn FnMut(MemberDigest),
-) -> Option<u64> {
+fn digest_of_values(value: &[u8], is_by_member: bool, each: EachMember) -> Option<u64> {
     let value = Fields::without_notes(value);
     let json = match Fields::of(&value) {
         Some(fields) => Cow::Owned(fields.to_json().ok()?),
         None => Cow::Borrowed(value.strip_prefix(super::BYTE_ORDER_MARK).unwrap_or(&value)),
     };
-    let mut parser = serde_json::Deserializer::from_slice(&json);
-    let digester = Digester { numbers: &mut json_numbers(&json), reading, each: Some(each) };
+    let mut copy = Vec::new();
+    let (json, reading) = match is_by_member {
+        false => (&*json, Reading::Whole),
+        true => {
+            for chunk in json.utf8_chunks() {
+                copy.extend(chunk.valid().bytes().chain(chunk.invalid().iter().map(|_| STAND_IN)));
+            }
+            (&copy[..], Reading::ByMember { original: &json, copy: &copy })
+        }
+    };
+    // Only an object's members are taken from the original.
+    if is_by_member && !json.trim_ascii_start().starts_with(b"{") {
+        return None;
+    }
+    let mut parser = serde_json::Deserializer::from_slice(json);
+    let digester = Digester { numbers: &mut json_numbers(json), reading, each: Some(each) };
     let digests = digester.deserialize(&mut parser).ok()?;
     parser.end().ok().map(|()| digests.exact)
 }
 
-/// The two digests of a JSON value.
+/// The digests of a JSON value.
 #[derive(Clone, Copy)]
 struct ValueDigests {
     /// It ignores spacing, escapes, the order of members, null members and how numbers are spelled.
@@ -211,9 +250,12 @@ struct ValueDigests {
     /// It also takes a number in quotes for that number, and a member that is zero, false or empty for
     /// absent. Protobuf fills those in when a producer gets a newer schema.
     loose: u64,
+    /// It also ignores the name of an object's only member, if that is absent. The name may be that of an
+    /// enum's variant.
+    bare: u64,
 }
 
-/// Either digest of what counts as absent.
+/// Each digest of what counts as absent.
 const ABSENT: u64 = 0;
 
 /// The seeds that tell the kinds of value apart.
@@ -230,14 +272,15 @@ enum Kind {
 impl ValueDigests {
     fn of(kind: Kind, bytes: &[u8], is_empty: bool) -> ValueDigests {
         let exact = xxh3_64_with_seed(bytes, kind as u64);
-        ValueDigests { exact, loose: if is_empty { ABSENT } else { exact } }
+        let loose = if is_empty { ABSENT } else { exact };
+        ValueDigests { exact, loose, bare: loose }
     }
 
-    fn of_member(json: &str) -> ValueDigests {
-        let numbers = &mut json_numbers(json.as_bytes());
+    fn of_member(json: &[u8]) -> ValueDigests {
+        let numbers = &mut json_numbers(json);
         let digester = Digester { numbers, reading: Reading::Whole, each: None };
-        let digests = digester.deserialize(&mut serde_json::Deserializer::from_str(json));
-        digests.unwrap_or_else(|_| ValueDigests::of(Kind::Unparsed, json.as_bytes(), false))
+        let digests = digester.deserialize(&mut serde_json::Deserializer::from_slice(json));
+        digests.unwrap_or_else(|_| ValueDigests::of(Kind::Unparsed, json, false))
     }
 
     fn of_number(text: &str) -> ValueDigests {
@@ -260,8 +303,8 @@ fn is_decimal(text: &str) -> bool {
 struct Digester<'n, 'j, 'e> {
     /// The texts of the numbers that are still to come, since serde passes on only their doubles.
     numbers: &'n mut dyn Iterator<Item = &'j str>,
-    reading: Reading,
-    each: Option<&'e mut dyn FnMut(MemberDigest)>,
+    reading: Reading<'j>,
+    each: Option<EachMember<'e>>,
 }
 
 impl<'j> Digester<'_, 'j, '_> {
@@ -294,7 +337,7 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
     }
 
     fn visit_unit<E>(self) -> Result<ValueDigests, E> {
-        Ok(ValueDigests { exact: ABSENT, loose: ABSENT })
+        Ok(ValueDigests { exact: ABSENT, loose: ABSENT, bare: ABSENT })
     }
 
     fn visit_bool<E>(self, value: bool) -> Result<ValueDigests, E> {
@@ -316,7 +359,7 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
     fn visit_str<E>(self, text: &str) -> Result<ValueDigests, E> {
         let mut digests = ValueDigests::of(Kind::Text, text.as_bytes(), text.is_empty());
         if is_decimal(text) {
-            digests.loose = ValueDigests::of_number(text).loose;
+            digests = ValueDigests { exact: digests.exact, ..ValueDigests::of_number(text) };
         }
         Ok(digests)
     }
@@ -326,6 +369,7 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
         while let Some(item) = items.next_element_seed(self.inner())? {
             digests.exact = xxh3_64_with_seed(&item.exact.to_le_bytes(), digests.exact);
             digests.loose = xxh3_64_with_seed(&item.loose.to_le_bytes(), digests.loose);
+            digests.bare = xxh3_64_with_seed(&item.bare.to_le_bytes(), digests.bare);
         }
         Ok(digests)
     }
@@ -338,18 +382,27 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
         while let Some(MemberName(name)) = members.next_key()? {
             let value = match self.reading {
                 Reading::Whole => members.next_value_seed(self.inner())?,
-                Reading::ByMember => {
-                    ValueDigests::of_member(members.next_value::<&RawValue>()?.get())
+                Reading::ByMember { original, copy } => {
+                    if name.as_bytes().contains(&STAND_IN) && original != copy {
+                        return Err(de::Error::custom("a name may not be UTF-8"));
+                    }
+                    let text = members.next_value::<&RawValue>()?.get();
+                    let start = text.as_ptr().addr() - copy.as_ptr().addr();
+                    ValueDigests::of_member(&original[start..start + text.len()])
                 }
             };
-            let add = |sum: u64, digest: u64| match digest {
-                ABSENT => sum,
-                _ => sum.wrapping_add(xxh3_64_with_seed(name.as_bytes(), digest)),
+            let named = |digest: u64| match digest {
+                ABSENT => 0,
+                _ => xxh3_64_with_seed(name.as_bytes(), digest),
             };
-            digests.exact = add(digests.exact, value.exact);
-            digests.loose = add(digests.loose, value.loose);
+            let exact = named(value.exact);
+            let loose = if value.loose == value.exact { exact } else { named(value.loose) };
+            let bare = if value.bare == value.loose { loose } else { named(value.bare) };
+            digests.exact = digests.exact.wrapping_add(exact);
+            digests.loose = digests.loose.wrapping_add(loose);
+            digests.bare = digests.bare.wrapping_add(bare);
             if let Some(each) = self.each.as_mut().filter(|_| value.loose != ABSENT) {
-                each(member_digest(name.as_bytes(), value.loose));
+                each(name.as_bytes(), value);
             }
             count += 1;
             last_name = name;

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::captured::Captured;
 use crate::erased::{
     CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, IndexSchema, KEY_PREFIX_BYTES,
-    LedgerTime, LookUps, Metadata, RowError, Rows, StreamId, TableSchema, table_of, write_headers,
+    LedgerTime, LookUps, Metadata, RowError, StreamId, TableSchema, table_of, write_headers,
 };
 use crate::unfetched::{LookUp, Unfetched};
 use crate::{
@@ -252,8 +252,8 @@ impl Harness {
         let outcome = declaration.rejection().unwrap_or_else(|| {
             let row = |index: usize| rows.get(&keys[index].0).map(Vec::as_slice);
             let apply = |in_scopes: &dyn LookUps, effects: &mut Effects| {
-                let given: Rows = (&|index| row(index), None, Some(in_scopes));
-                application.apply_decoded(stream, declaration.packed(), keys.len(), given, effects);
+                let event = (declaration.packed(), keys.len());
+                application.apply_in_scopes(stream, event, &row, Some(in_scopes), effects);
                 changed(effects)
             };
             writes = apply(rows, effects);

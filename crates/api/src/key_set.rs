@@ -9,16 +9,15 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::likeness::Likeness;
-use crate::erased::timers::Trigger;
-use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema, table_of, table_scope};
-use crate::rules::Rules;
+use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema, table_of, table_scope};
+use crate::packed::PackedKeys;
+use crate::stored::{PADDING_BYTES, Padded};
+use crate::transaction::Use;
+use crate::writes::Writes;
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
 const SCANNED_KEYS: usize = 16;
-/// In place of a packed key's length, this says that the length follows in two bytes.
-const LONG_KEY: u8 = 63;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Access {
@@ -37,68 +36,170 @@ impl Access {
     }
 }
 
+/// Where a key's bytes are in its [`KeySet`].
+#[derive(Clone, Copy)]
+pub(crate) struct KeyPlace {
+    start: u32,
+    end: u32,
+}
+
+#[derive(Clone, Copy)]
 struct Key {
     table: TableId,
     access: Access,
-    place: Range<u32>,
+    place: KeyPlace,
 }
 
-/// Stored keys, end to end in one reusable buffer.
+/// Stored keys, end to end in one reusable buffer. In a frame it has those of all events, and most
+/// methods see only the [selected](Self::select) ones.
 #[derive(Default)]
 pub(crate) struct KeySet {
     bytes: Vec<u8>,
-    keys: Vec<Key>,
-    /// Indexes into `keys`. Empty until there are more than [`SCANNED_KEYS`].
+    all: Vec<Key>,
+    selected: Range<usize>,
+    /// What was selected, and the lengths of `all` and `bytes`, before a key was first pushed after them.
+    unextended: Option<(Range<usize>, usize, usize)>,
+    /// Indexes into the selected keys. Empty until there are more than [`SCANNED_KEYS`].
     lookup: HashTable<usize>,
     sought: Vec<u8>,
-    /// That of the event that was unpacked last, if a timer has fired it.
-    pub trigger: Option<Trigger>,
-    /// Those of the event that was unpacked last.
-    pub rules: Rules,
 }
 
 impl KeySet {
     #[inline]
     pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.keys.clear();
-        self.lookup.clear();
+        self.truncate((0, 0));
+    }
+
+    /// How many keys and bytes it has in all.
+    pub fn extent(&self) -> (usize, usize) {
+        (self.all.len(), self.bytes.len())
+    }
+
+    /// Goes back to an earlier [extent](Self::extent), and selects nothing.
+    #[inline]
+    pub fn truncate(&mut self, (keys, bytes): (usize, usize)) {
+        self.bytes.truncate(bytes);
+        self.all.truncate(keys);
+        self.select(0..0);
+    }
+
+    /// Adds the keys at the front of a packed event. Returns their places among all keys, and where
+    /// they end in the event.
+    #[inline]
+    pub fn add_packed(&mut self, packed: &[u8]) -> (Range<usize>, usize) {
+        let (first, mut keys) = (self.all.len(), PackedKeys(packed));
+        let packed_end = u32::try_from(self.bytes.len() + packed.len());
+        let packed_end = packed_end.expect("a frame holds under 4 GiB");
+        while let Some((key, access)) = keys.next_with_access() {
+            let end = packed_end.wrapping_sub(keys.0.len() as u32);
+            let place = KeyPlace { start: end.wrapping_sub(key.len() as u32), end };
+            self.all.push(Key { table: table_of(key), access, place });
+        }
+        let key_bytes = packed.len() - keys.0.len();
+        self.bytes.extend_from_slice(&packed[..key_bytes]);
+        self.bytes.extend_from_slice(&[0; PADDING_BYTES]);
+        (first..self.all.len(), key_bytes)
+    }
+
+    /// Turns to one event's keys.
+    #[inline(always)]
+    pub fn select(&mut self, keys: Range<usize>) {
+        let was_indexed = self.selected.len() > SCANNED_KEYS;
+        (self.selected, self.unextended) = (keys, None);
+        if was_indexed || self.selected.len() > SCANNED_KEYS {
+            self.index_anew();
+        }
+    }
+
+    /// Removes the keys that have been pushed since it last [selected](Self::select) some.
+    pub fn drop_unnamed(&mut self) {
+        if let Some((named, keys, bytes)) = self.unextended.take() {
+            self.truncate((keys, bytes));
+            self.select(named);
+        }
+    }
+
+    /// About what those take.
+    pub fn unnamed_bytes(&self) -> usize {
+        let added = |&(_, keys, bytes): &(_, usize, usize)| {
+            (self.all.len() - keys) * size_of::<Key>() + self.bytes.len() - bytes
+        };
+        self.unextended.as_ref().map_or(0, added)
+    }
+
+    /// The place of the first selected key among all keys.
+    #[inline]
+    pub fn first(&self) -> usize {
+        self.selected.start
+    }
+
+    /// A key by its place among all keys.
+    #[inline]
+    pub fn among_all(&self, place: usize) -> (TableId, KeyPlace) {
+        (self.all[place].table, self.all[place].place)
+    }
+
+    #[inline]
+    pub fn bytes_at(&self, place: KeyPlace) -> &[u8] {
+        &self.bytes[place.start as usize..place.end as usize]
+    }
+
+    #[inline(always)]
+    fn keys(&self) -> &[Key] {
+        &self.all[self.selected.clone()]
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.keys.len()
+        self.selected.end.wrapping_sub(self.selected.start)
     }
 
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], Access)> {
-        self.keys.iter().map(|key| (key.stored(&self.bytes), key.access))
+        self.keys().iter().map(|key| (key.stored(&self.bytes), key.access))
+    }
+
+    #[inline]
+    pub fn lengths(&self) -> impl Iterator<Item = usize> {
+        self.keys().iter().map(|key| key.place.end.wrapping_sub(key.place.start) as usize)
+    }
+
+    #[inline]
+    pub fn place(&self, index: usize) -> KeyPlace {
+        self.keys()[index].place
     }
 
     #[inline]
     pub fn stored(&self, index: usize) -> &[u8] {
-        self.keys[index].stored(&self.bytes)
+        self.keys()[index].stored(&self.bytes)
     }
 
     #[inline]
     pub fn access(&self, index: usize) -> Access {
-        self.keys[index].access
+        self.keys()[index].access
+    }
+
+    #[inline]
+    fn grant(&mut self, index: usize, access: Access) {
+        let key = &mut self.all[self.selected.start + index];
+        key.access = key.access.with(access);
     }
 
     /// The position of a table's first key.
     #[inline]
     pub fn first_of(&self, table: TableId) -> Option<usize> {
-        self.keys.iter().position(|key| key.table == table)
+        self.keys().iter().position(|key| key.table == table)
     }
 
     /// The position of a key, which is told by its value alone.
     #[inline]
     pub fn find(&mut self, schema: &TableSchema, key: &impl Record) -> Option<usize> {
-        if self.keys.len() > SCANNED_KEYS || schema.is_ordered() {
+        if self.len() > SCANNED_KEYS || schema.is_ordered() {
             return self.look_up(schema, key);
         }
         let table = schema.id();
-        let matches = |it: &Key| it.table == table && stored::equals(key, it.own(&self.bytes));
-        self.keys.iter().position(matches)
+        let matches = |it: &Key| it.table == table && stored::equals(key, it.padded(&self.bytes));
+        self.keys().iter().position(matches)
     }
 
     #[inline(never)]
@@ -118,17 +219,17 @@ impl KeySet {
 
     fn position_in(&self, table: TableId, own: &[u8]) -> Option<usize> {
         let matches = |&index: &usize| {
-            self.keys[index].table == table && self.keys[index].own(&self.bytes) == own
+            self.keys()[index].table == table && self.keys()[index].own(&self.bytes) == own
         };
-        if self.keys.len() <= SCANNED_KEYS {
-            return (0..self.keys.len()).find(matches);
+        if self.len() <= SCANNED_KEYS {
+            return (0..self.len()).find(matches);
         }
         self.lookup.find(xxh3_64(own), matches).copied()
     }
 
     /// Whether any of the keys is a scope in this table.
     pub fn has_scope_in(&self, schema: &TableSchema) -> bool {
-        let mut in_table = self.keys.iter().filter(|key| key.table == schema.id());
+        let mut in_table = self.keys().iter().filter(|key| key.table == schema.id());
         in_table.any(|key| schema.is_scope(key.stored(&self.bytes)))
     }
 
@@ -152,7 +253,7 @@ impl KeySet {
     /// As [`add`](Self::add), for a stored key or a scope. Returns its position.
     pub fn add_stored(&mut self, key: &[u8], access: Access) -> usize {
         if let Some(index) = self.position(key) {
-            self.keys[index].access = self.access(index).with(access);
+            self.grant(index, access);
             return index;
         }
         self.push_stored(key, access)
@@ -165,7 +266,7 @@ impl KeySet {
             Ok(())
         };
         self.push(table_of(key), access, copy).expect("copying does not fail");
-        self.keys.len() - 1
+        self.len() - 1
     }
 
     /// Takes in a key, or adds to its rights if it is here already.
@@ -178,7 +279,7 @@ impl KeySet {
     ) -> Result<(), Rejection> {
         let schema = TableSchema::of(tables, table)?;
         if let Some(index) = self.find(schema, key) {
-            self.keys[index].access = self.access(index).with(access);
+            self.grant(index, access);
             return Ok(());
         }
         self.push(schema.id(), access, |bytes| schema.append_key::<K, R>(key, bytes))
@@ -192,180 +293,75 @@ impl KeySet {
         access: Access,
         append: impl FnOnce(&mut Vec<u8>) -> Result<(), Rejection>,
     ) -> Result<(), Rejection> {
-        // A key that could not be stored may have left a part of itself.
-        let start = self.keys.last().map_or(0, |last| last.place.end);
-        self.bytes.truncate(start as usize);
-        append(&mut self.bytes)?;
-        self.keys.push(Key { table, access, place: start..self.bytes.len() as u32 });
-        if self.keys.len() > SCANNED_KEYS {
+        if self.unextended.is_none() {
+            self.begin_extending();
+        }
+        let start = self.bytes.len();
+        append(&mut self.bytes).inspect_err(|_| self.bytes.truncate(start))?;
+        let end = u32::try_from(self.bytes.len()).expect("a frame holds under 4 GiB");
+        self.bytes.extend_from_slice(&[0; PADDING_BYTES]);
+        self.all.push(Key { table, access, place: KeyPlace { start: start as u32, end } });
+        self.selected.end = self.all.len();
+        if self.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
         Ok(())
     }
 
-    /// Gives the keys their positions.
-    pub fn sort(&mut self) {
-        let bytes = &self.bytes;
-        self.keys.sort_unstable_by(|a, b| {
-            a.table.cmp(&b.table).then_with(|| a.own(bytes).cmp(b.own(bytes)))
-        });
-        if self.keys.len() > SCANNED_KEYS {
-            self.lookup.clear();
-            self.index_new_keys();
+    /// Makes the selected keys the last ones.
+    #[inline]
+    fn begin_extending(&mut self) {
+        let (named, (keys, bytes)) = (self.selected.clone(), self.extent());
+        if named.end != keys {
+            self.all.extend_from_within(named.clone());
+            self.selected = keys..self.all.len();
         }
+        self.unextended = Some((named, keys, bytes));
     }
 
-    /// Appends the keys as [`PackedKeys`] reads them.
-    /// An event may take along the timer that has fired it, and some of its record's metadata.
-    pub fn pack(
-        &self,
-        trigger: Option<Trigger>,
-        metadata: Option<Metadata>,
-        rules: Rules,
-        out: &mut Vec<u8>,
-    ) {
-        for (key, Access { reads, writes }) in self.iter() {
-            let head = u8::from(reads) << 1 | u8::from(writes);
-            match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
-                Some(bytes) => out.push(bytes << 2 | head),
-                None => {
-                    out.push(LONG_KEY << 2 | head);
-                    out.extend((key.len() as u16).to_le_bytes());
-                }
+    /// The position of a stored key, if the event may use it so. One that only a scope allows is added.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        schema: &TableSchema,
+        key: &[u8],
+        wanted: Use,
+        writes: &Writes,
+    ) -> Option<usize> {
+        match self.position(key) {
+            Some(index) if wanted.is_allowed_on(index, self, writes) => Some(index),
+            known if wanted.is_allowed_by(self.access_in_scopes(schema, key)) => {
+                Some(known.unwrap_or_else(|| self.push_stored(key, Access::NONE)))
             }
-            out.extend_from_slice(key);
-        }
-        trigger.into_iter().for_each(|trigger| trigger.write(out));
-        let flag = match rules {
-            Rules::First => 0,
-            Rules::Second => OF_SECOND_RULES,
-            Rules::Third => OF_THIRD_RULES,
-        };
-        let Some(metadata) = metadata else { return out.push(END | flag) };
-        out.push(END_WITH_METADATA | flag);
-        metadata.pack(out);
-    }
-
-    /// Replaces the keys with those at the front of a packed event, and returns the rest of it.
-    #[inline]
-    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<(Metadata<'a>, &'a [u8])> {
-        self.clear();
-        let mut keys = PackedKeys(packed);
-        while let Some((key, access)) = keys.next_with_access() {
-            let end = (packed.len() - keys.0.len()) as u32;
-            self.keys.push(Key {
-                table: TableId(key[0]),
-                access,
-                place: end - key.len() as u32..end,
-            });
-        }
-        self.bytes.extend_from_slice(&packed[..packed.len() - keys.0.len()]);
-        if self.keys.len() > SCANNED_KEYS {
-            self.index_new_keys();
-        }
-        self.trigger = keys.take_trigger();
-        self.rules = keys.rules();
-        keys.into_rest().filter(|_| self.trigger.is_none_or(|it| it.index < self.keys.len()))
-    }
-
-    fn index_new_keys(&mut self) {
-        let hash = |index: &usize| xxh3_64(self.keys[*index].own(&self.bytes));
-        for index in self.lookup.len()..self.keys.len() {
-            self.lookup.insert_unique(hash(&index), index, hash);
-        }
-    }
-}
-
-/// Either byte would stand for a key of length 0.
-const END: u8 = 0;
-const END_WITH_METADATA: u8 = 1;
-/// Flags in either. They would then stand for a key of length 1 or 2, which is too short as well.
-const OF_SECOND_RULES: u8 = 4;
-const OF_THIRD_RULES: u8 = 8;
-const RULES_MASK: u8 = OF_SECOND_RULES | OF_THIRD_RULES;
-
-/// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
-/// whether it may be written. A byte with its length and rights precedes each.
-pub struct PackedKeys<'a>(pub &'a [u8]);
-
-impl<'a> PackedKeys<'a> {
-    /// Passes over the keys that are left, and returns what the event's codec packed.
-    #[inline]
-    pub fn into_event(self) -> Option<&'a [u8]> {
-        Some(self.into_rest()?.1)
-    }
-
-    /// Passes over the keys that are left, and returns the rules that the event was declared by.
-    #[inline]
-    pub fn rules(&mut self) -> Rules {
-        self.take_likeness();
-        match self.0.first().map(|end| end & RULES_MASK) {
-            Some(0) => Rules::First,
-            Some(OF_SECOND_RULES) => Rules::Second,
-            _ => Rules::Third,
-        }
-    }
-
-    /// The keys, each with whether it may be read.
-    #[inline]
-    pub fn with_reads(mut self) -> impl Iterator<Item = (&'a [u8], bool)> {
-        std::iter::from_fn(move || self.next_with_access().map(|(key, it)| (key, it.reads)))
-    }
-
-    /// If a timer has fired the event, that timer's place among all of its keys.
-    pub fn into_timer(mut self) -> Option<usize> {
-        Some(self.take_trigger()?.index)
-    }
-
-    #[inline]
-    fn take_trigger(&mut self) -> Option<Trigger> {
-        while self.next_with_access().is_some() {}
-        let trigger;
-        (trigger, self.0) = Trigger::read(self.0)?;
-        Some(trigger)
-    }
-
-    /// Passes over the keys that are left and the trigger, and takes the likeness that may follow.
-    #[inline]
-    pub(crate) fn take_likeness(&mut self) -> Option<Likeness<'a>> {
-        self.take_trigger();
-        let likeness;
-        (likeness, self.0) = Likeness::read(self.0)?;
-        Some(likeness)
-    }
-
-    #[inline]
-    fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
-        self.take_likeness();
-        let (end, rest) = self.0.split_first()?;
-        match end & !RULES_MASK {
-            END => Some((Metadata::NONE, rest)),
-            END_WITH_METADATA => Metadata::unpack(rest),
             _ => None,
         }
     }
 
-    #[inline]
-    fn next_with_access(&mut self) -> Option<(&'a [u8], Access)> {
-        let (head, bytes, rest) = match *self.0 {
-            [head, low, high, ref rest @ ..] if head >> 2 == LONG_KEY => {
-                (head, u16::from_le_bytes([low, high]), rest)
-            }
-            [head, ref rest @ ..] => (head, (head >> 2).into(), rest),
-            [] => return None,
-        };
-        let key;
-        (key, self.0) =
-            rest.split_at_checked(bytes.into()).filter(|it| it.0.len() >= KEY_PREFIX_BYTES)?;
-        Some((key, Access { reads: head & 2 != 0, writes: head & 1 != 0 }))
+    /// Gives the keys their positions.
+    pub fn sort(&mut self) {
+        let bytes = &self.bytes;
+        self.all[self.selected.clone()].sort_unstable_by(|a, b| {
+            a.table.cmp(&b.table).then_with(|| a.own(bytes).cmp(b.own(bytes)))
+        });
+        if self.len() > SCANNED_KEYS {
+            self.index_anew();
+        }
     }
-}
 
-impl<'a> Iterator for PackedKeys<'a> {
-    type Item = (&'a [u8], bool);
+    #[inline(never)]
+    fn index_anew(&mut self) {
+        self.lookup.clear();
+        if self.len() > SCANNED_KEYS {
+            self.index_new_keys();
+        }
+    }
 
-    fn next(&mut self) -> Option<Self::Item> {
-        self.next_with_access().map(|(key, access)| (key, access.writes))
+    fn index_new_keys(&mut self) {
+        let keys = &self.all[self.selected.clone()];
+        let hash = |index: &usize| xxh3_64(keys[*index].own(&self.bytes));
+        for index in self.lookup.len()..keys.len() {
+            self.lookup.insert_unique(hash(&index), index, hash);
+        }
     }
 }
 
@@ -373,6 +369,13 @@ impl Key {
     #[inline]
     fn stored<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         &bytes[self.place.start as usize..self.place.end as usize]
+    }
+
+    /// The same as [`own`](Self::own), with the padding that follows each key.
+    #[inline(always)]
+    fn padded<'a>(&self, bytes: &'a [u8]) -> Padded<'a> {
+        let KeyPlace { start, end } = self.place;
+        Padded(&bytes[start as usize + KEY_PREFIX_BYTES..end as usize + PADDING_BYTES])
     }
 
     /// Its stored form without the table and slot.

@@ -2,7 +2,7 @@
 
 use crate::erased::{MAX_KEYS, Serial, TableSchema};
 use crate::key_set::{Access, KeySet};
-use crate::{Event, Record, Rejection, Table, panics};
+use crate::{Record, Rejection, Table, panics};
 
 /// Collects an event's keys, in any order. A key named twice is one row, with the rights of both
 /// mentions.
@@ -20,15 +20,14 @@ impl<'a> Keys<'a> {
     /// on the order in which it names them.
     #[inline]
     pub(crate) fn collect(
-        tables: &'a [TableSchema],
-        (event, serial): (&impl Event, Serial),
+        (tables, has_indexes): (&'a [TableSchema], bool),
+        (declare, serial): (impl FnOnce(&mut Keys), Serial),
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
         let mut keys = Self { tables, declared, fault: None, serial, confined: Vec::new() };
         // Which of several panics comes first may depend on the order, so none is quoted.
-        panics::contain(|| event.declare(&mut keys))
-            .map_err(|it| it.with_detail(panics::UNQUOTED))?;
-        if TableSchema::any_index(tables) {
+        panics::contain(|| declare(&mut keys)).map_err(|it| it.with_detail(panics::UNQUOTED))?;
+        if has_indexes {
             keys.add_index_scopes();
         }
         if keys.declared.len() > MAX_KEYS {
@@ -80,5 +79,28 @@ impl<'a> Keys<'a> {
             }
         }
         self
+    }
+}
+
+/// Collects an event's keys in their stored form, for a language other than Rust.
+pub struct StoredKeys<'k, 'a>(pub &'k mut Keys<'a>);
+
+impl StoredKeys<'_, '_> {
+    /// Declares a stored key, with its table and slot, or a scope.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], reads: bool, writes: bool) {
+        if self.0.declared.len() <= MAX_KEYS {
+            self.0.declared.add_stored(key, Access { reads, writes });
+        }
+    }
+
+    /// Promises that the event changes no entries of an index but those that it declares itself.
+    pub fn confine(&mut self, index: &TableSchema) {
+        self.0.confined.push(index.name_hash());
+    }
+
+    /// Rejects the event.
+    pub fn fail(&mut self, fault: Rejection) {
+        fault.note_in(&mut self.0.fault);
     }
 }

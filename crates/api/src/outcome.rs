@@ -17,7 +17,7 @@ use crate::erased::MAX_RESULT_BYTES;
 const MAX_TEXT_BYTES: usize = 1024;
 const APPLIED: &[u8] = br#""status":"applied""#;
 /// The names of a result's own members.
-type Reserved = &'static [&'static [u8]];
+pub(crate) type Reserved = &'static [&'static [u8]];
 pub(crate) const RESERVED_NAMES: Reserved = RESERVED_WITH_REPEATS.split_at(5).0;
 /// The same, in a stream that runs each id once.
 pub(crate) const RESERVED_WITH_REPEATS: Reserved =
@@ -247,9 +247,14 @@ fn is_reserved(quoted: &[u8], reserved: Reserved) -> bool {
 
 /// Replaces `frame` with that of a rejected event.
 pub(crate) fn write_rejected(rejection: &Rejection, frame: &mut Vec<u8>) {
+    write_refused(rejection.reason, rejection.detail.as_deref(), frame);
+}
+
+/// The same, given its parts.
+pub(crate) fn write_refused(reason: &str, detail: Option<&str>, frame: &mut Vec<u8>) {
     frame.clear();
-    Outcome::rejected(rejection.reason, &[]).write(frame);
-    if let Some(detail) = &rejection.detail {
+    Outcome::rejected(reason, &[]).write(frame);
+    if let Some(detail) = detail {
         frame.extend_from_slice(br#""detail":"#);
         append_text(shortened(detail), frame);
     }

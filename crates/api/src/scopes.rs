@@ -6,13 +6,11 @@
 use std::borrow::Borrow;
 use std::ops::Bound;
 
-use crate::erased::{
-    LookUps, MAX_KEYS, MAX_LOOK_UPS, MAX_SCANNED_ROWS, MAX_TRANSACTION_BYTES, Span, TableSchema,
-    end_of, table_scope,
-};
+use crate::erased::{MAX_KEYS, MAX_SCANNED_ROWS, Span, TableSchema, end_of, table_scope};
 use crate::key_set::Access;
-use crate::transaction::{Change, Use, read_other_columns, undeclared};
-use crate::{KeyRange, Keys, Prefix, Record, Rejection, Table, Transaction, panics, stored};
+use crate::reach::end_with;
+use crate::transaction::{Use, read_other_columns, undeclared};
+use crate::{KeyRange, Keys, Prefix, Record, Rejection, Table, Transaction, stored};
 
 impl Keys<'_> {
     /// The transaction may get and scan the rows under a parent of an
@@ -86,35 +84,6 @@ impl Keys<'_> {
             declared.add_stored(&table_scope(TableSchema::of(tables, table)?.id()), access);
             Ok(())
         })
-    }
-}
-
-/// What a transaction knows of its scopes' rows, and how much of them it has read.
-pub(crate) struct Reach<'a> {
-    rows: Option<&'a dyn LookUps>,
-    /// How many of its keys it has declared.
-    pub declared: usize,
-    look_ups: usize,
-    bytes: usize,
-}
-
-impl<'a> Reach<'a> {
-    #[inline]
-    pub fn new(rows: Option<&'a dyn LookUps>, declared: usize) -> Self {
-        Self { rows, declared, look_ups: 0, bytes: 0 }
-    }
-
-    #[inline(never)]
-    pub fn get(&self, key: &[u8]) -> Option<&'a [u8]> {
-        self.ask(|rows| rows.get(key))
-    }
-
-    fn ask<T: Default>(&self, ask: impl FnOnce(&'a dyn LookUps) -> T) -> T {
-        let answer = self.rows.map(ask).unwrap_or_default();
-        if self.rows.is_some_and(LookUps::has_missed) {
-            panics::hush(true);
-        }
-        answer
     }
 }
 
@@ -229,17 +198,18 @@ impl Transaction<'_> {
             self.writes.has_changed(index) && span.contains(self.declared.stored(index))
         };
         let own = Vec::from_iter((0..self.declared.len()).filter(is_own));
-        own.iter().for_each(|&index| self.writes.encode(index));
-        let deletes = own.iter().filter(|&&it| matches!(self.writes.changes[it], Change::Deleted));
+        let deletes = own.iter().filter(|&&index| self.writes.current(index).is_none());
         let deletes = deletes.count() * usize::from(!planted!("own-deletes-shorten-a-scan"));
         let wider = Span { most_rows: span.most_rows + deletes, ..span.clone() };
-        let mut rows = self.reach.ask(|rows| rows.scan(&wider));
-        self.count_look_up(rows.iter().map(|(key, row)| key.len() + row.len()).sum());
+        let mut rows =
+            self.reach.rows.scan(&wider, (self.tables, self.declared), &self.writes.values);
+        let bytes = rows.iter().map(|(key, row)| key.len() + row.len()).sum();
+        self.reach.count_look_up(bytes, self.fault);
         if !own.is_empty() {
             let is_written =
                 |key| self.declared.position(key).map(|it| self.writes.has_changed(it));
             rows.retain(|(key, _)| is_written(key) != Some(true));
-            let put = |&it: &_| Some((self.declared.stored(it), self.writes.current(it, || None)?));
+            let put = |&it: &_| Some((self.declared.stored(it), self.writes.current(it)?));
             rows.extend(own.iter().filter_map(put));
             rows.sort_by(|a, b| if span.is_descending { b.0.cmp(a.0) } else { a.0.cmp(b.0) });
         }
@@ -256,56 +226,39 @@ impl Transaction<'_> {
     ) -> Option<usize> {
         let found = self.declared.with_scratch(|declared, stored| {
             schema.append_key::<K, R>(key, stored)?;
-            match declared.position(stored) {
-                Some(index) if wanted.is_allowed_on(index, declared, self.writes) => Ok(index),
-                known if wanted.is_allowed_by(declared.access_in_scopes(schema, stored)) => {
-                    Ok(known.unwrap_or_else(|| declared.push_stored(stored, Access::NONE)))
-                }
-                _ => Err(undeclared(wanted, schema.name(), key)),
-            }
+            let admitted = declared.admit(schema, stored, wanted, self.writes);
+            admitted.ok_or_else(|| undeclared(wanted, schema.name(), key))
         });
         let index = found.map_err(|fault| fault.note_in(self.fault)).ok()?;
-        self.take_in_new_keys();
-        let is_own = index < self.reach.declared || self.writes.has_changed(index);
-        if matches!(wanted, Use::Read) && !is_own {
-            self.count_look_up(self.stored_row(index).map_or(0, <[u8]>::len));
-        }
+        self.take_in(index, wanted);
         Some(index)
+    }
+
+    /// Makes a key ready that has just been [admitted](crate::key_set::KeySet::admit).
+    #[inline]
+    pub(crate) fn take_in(&mut self, index: usize, wanted: Use) {
+        if index < self.writes.named() {
+            return;
+        }
+        self.take_in_new_keys();
+        if matches!(wanted, Use::Read) && !self.writes.has_changed(index) {
+            let bytes = self.look_up(index);
+            self.reach.count_look_up(bytes, self.fault);
+        }
+    }
+
+    /// Makes sure that the row which a key had before the transaction is at hand, and returns its size.
+    pub(crate) fn look_up(&mut self, index: usize) -> usize {
+        self.reach.rows.load(index, self.declared, self.writes);
+        self.writes.change(index).before.bytes()
     }
 
     /// Makes room for the writes to keys that have been added.
     pub(crate) fn take_in_new_keys(&mut self) {
-        self.writes.changes.resize(self.declared.len(), Change::Untouched);
+        self.writes.extend_to(self.declared.len());
         if self.declared.len() > MAX_KEYS {
             let detail = format!("an event may declare and use at most {MAX_KEYS} keys");
-            self.end_with(Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(detail));
+            end_with(Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(detail), self.fault);
         }
-    }
-
-    fn count_look_up(&mut self, bytes: usize) {
-        (self.reach.look_ups, self.reach.bytes) =
-            (self.reach.look_ups + 1, self.reach.bytes + bytes);
-        if self.reach.look_ups > MAX_LOOK_UPS {
-            self.end_with(Rejection::new(Rejection::TOO_MANY_LOOK_UPS).with_detail(format!(
-                "an event may scan, or get rows that it has not named, at most {MAX_LOOK_UPS} \
-                 times; get_many counts once"
-            )));
-        }
-        self.check_looked_up(0);
-    }
-
-    /// Ends the event if so many bytes, on top of those that are counted, are too many.
-    pub(crate) fn check_looked_up(&mut self, bytes: usize) {
-        if self.reach.bytes + bytes > MAX_TRANSACTION_BYTES {
-            let detail = format!("the event has looked up over {MAX_TRANSACTION_BYTES} bytes");
-            self.end_with(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
-        }
-    }
-
-    /// Leaves the application at once, which may be following a chain that never ends.
-    #[cold]
-    fn end_with(&mut self, fault: Rejection) -> ! {
-        fault.note_in(self.fault);
-        std::panic::resume_unwind(Box::new(()))
     }
 }

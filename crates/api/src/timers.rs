@@ -83,7 +83,7 @@ impl Transaction<'_> {
 
     /// Whether this event is a timer's or was enqueued, as opposed to one that a client has sent.
     pub fn is_scheduled(&self) -> bool {
-        self.declared.trigger.is_some()
+        self.is_scheduled
     }
 
     /// Has `event` run once, as a transaction of its own, when [`now`](Self::now) has reached `due`.
@@ -104,7 +104,7 @@ impl Transaction<'_> {
     /// Removes the timer with this name, if there is one. Its event then never runs.
     pub fn cancel_timer<E>(&mut self, timers: Timers<E>, name: impl Display) {
         match self.find_timer(timers, &name) {
-            Ok(index) => self.writes.delete((index, self.declared.len())),
+            Ok(index) => self.writes.delete(index),
             Err(fault) => fault.note_in(self.fault),
         }
     }
@@ -152,7 +152,7 @@ impl Transaction<'_> {
     ) -> Result<(), Rejection> {
         let row = timers.table(self.tables)?.1.row(due, event)?;
         self.writes.check_room(row.len())?;
-        self.writes.put((index, self.declared.len()), |bytes| bytes.extend_from_slice(&row));
+        self.writes.put(index, |bytes| bytes.extend_from_slice(&row));
         Ok(())
     }
 }

@@ -4,19 +4,13 @@
 //! So no method does I/O, and an abort has nothing to undo.
 
 use std::fmt::Display;
-use std::ops::Range;
 
-use crate::erased::{
-    CalendarTime, DecodedRows, Emits, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema,
-    Written,
-};
+use crate::erased::{CalendarTime, MAX_ROW_BYTES, TableSchema};
 use crate::key_set::{Access, KeySet};
-use crate::scopes::Reach;
-use crate::{Output, Record, Rejection, Table, columns, decoded};
-
-/// What one transaction's decoded rows may take. Any further ones are encoded at once. No row that
-/// fits is over [`MAX_ROW_BYTES`].
-const DECODED_BYTES: usize = MAX_ROW_BYTES / 2;
+use crate::reach::Reach;
+use crate::values::Place;
+use crate::writes::Writes;
+use crate::{Output, Record, Rejection, Table, columns, stored};
 
 /// Reads and writes the rows that an event declared, by key or by scope. Reads see the transaction's own writes.
 ///
@@ -25,51 +19,26 @@ const DECODED_BYTES: usize = MAX_ROW_BYTES / 2;
 pub struct Transaction<'a> {
     pub(crate) tables: &'a [TableSchema],
     pub(crate) declared: &'a mut KeySet,
-    row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
-    /// `None` if rows are to be encoded as they are put.
-    decoded: Option<DecodedRows<'a>>,
     pub(crate) reach: Reach<'a>,
     pub(crate) writes: &'a mut Writes,
+    /// It outlives the transaction, so that it survives a panic that it caused.
     pub(crate) fault: &'a mut Option<Rejection>,
     pub(crate) now: CalendarTime,
+    pub(crate) is_scheduled: bool,
 }
 
 impl<'a> Transaction<'a> {
-    /// `fault` outlives the transaction, so that it survives a panic that it caused.
-    #[inline]
-    pub(crate) fn new(
-        tables: &'a [TableSchema],
-        declared: &'a mut KeySet,
-        (row, decoded, look_ups): Rows<'a>,
-        writes: &'a mut Writes,
-        fault: &'a mut Option<Rejection>,
-    ) -> Self {
-        writes.changes.resize(declared.len(), Change::Untouched);
-        if decoded.is_some() && writes.decoded.is_empty() {
-            writes.decoded = vec![0; DECODED_BYTES];
-        }
-        let reach = Reach::new(look_ups, declared.len());
-        Self { tables, declared, row, decoded, reach, writes, fault, now: CalendarTime::UNKNOWN }
-    }
-
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
+    #[inline]
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
-        let (schema, index) = self.find(table, key, Use::Read)?;
-        if let Some(row) = self.decoded_row(index) {
-            if schema.has_types::<K, R>()
-                && let Ok(row) = decoded::read(row)
-            {
-                return Some(row);
-            }
-            self.writes.encode(index);
-        }
-        let bytes = self.writes.current(index, || self.stored_row(index))?;
+        let (_, index) = self.find(table, key, Use::Read)?;
+        let bytes = self.writes.values.with_trailer(self.writes.change(index).current())?;
         // A row is built field by field, and each move of it soon after stalls the processor. So it
         // passes through no helper on its way out, which is worth a tenth of an event's time.
-        let mut reader = postcard::Deserializer::from_bytes(bytes);
-        match R::deserialize(&mut reader) {
-            Ok(row) if reader.finalize() == Ok(&[]) => Some(row),
-            _ => read_other_columns(self.tables, table, bytes, self.fault),
+        let mut unread = bytes;
+        match R::deserialize(&mut unread) {
+            Ok(row) if unread.is_used_up() => Some(row),
+            _ => read_other_columns(self.tables, table, bytes.value(), self.fault),
         }
     }
 
@@ -83,21 +52,34 @@ impl<'a> Transaction<'a> {
     }
 
     /// Inserts or replaces the row.
+    #[inline]
     pub fn put<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, row: &R) {
         let Some((schema, index)) = self.find(table, key, Use::Write) else { return };
-        let stays_decoded = self.decoded.is_some() && schema.has_types::<K, R>();
-        if stays_decoded && self.writes.put_decoded(index, row) {
-            return;
+        if let Err(error) = columns::check_fields(row) {
+            return self.refuse_row(table.name, &error);
         }
-        if let Err(fault) = self.put_encoded((schema, index), table, row) {
-            fault.note_in(self.fault);
+        let (place, appended) = self.writes.values.add_by(|out| stored::append(row, out));
+        if let Err(error) = appended {
+            self.writes.values.take_back(place);
+            return self.refuse_row(table.name, &error);
+        }
+        let bytes = self.writes.values.with_trailer(place).expect("it was just added");
+        if let Err(error) = stored::check_readable::<R>(bytes) {
+            self.writes.values.take_back(place);
+            return self.refuse_row(table.name, &error);
+        }
+        let bytes = place.bytes();
+        if schema.has_types::<K, R>() && bytes <= MAX_ROW_BYTES && self.writes.has_room(bytes) {
+            self.writes.set(index, place);
+        } else {
+            self.put_unusual::<K, R>(schema, index, place);
         }
     }
 
     /// Removes the row, if there is one.
     pub fn delete<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) {
         if let Some((_, index)) = self.find(table, key, Use::Write) {
-            self.writes.changes[index] = Change::Deleted;
+            self.writes.delete(index);
         }
     }
 
@@ -120,88 +102,77 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// The row that one of its keys had before the transaction.
-    #[inline]
-    pub(crate) fn stored_row(&self, index: usize) -> Option<&'a [u8]> {
-        match index < self.reach.declared {
-            true => (self.row)(index),
-            false => self.reach.get(self.declared.stored(index)),
-        }
+    #[cold]
+    fn refuse_row(&mut self, table: &str, error: &dyn Display) {
+        let detail = format!("a row of {table} can't be stored: {error}");
+        Rejection::encoding_failed(detail).note_in(self.fault);
     }
 
-    /// A declared key's row as the transaction sees it, if that is decoded.
-    #[inline]
-    fn decoded_row(&self, index: usize) -> Option<&[u8]> {
-        match &self.writes.changes[index] {
-            Change::Untouched => match self.decoded?.get(index)? {
-                Written::Decoded(row) => Some(row),
-                Written::Absent | Written::Stored(_) => None,
-            },
-            Change::Decoded { place, .. } => {
-                Some(&self.writes.decoded[place.start as usize..place.end as usize])
-            }
-            Change::Deleted | Change::Put(_) => None,
-        }
-    }
-
+    /// Puts the value that was added last, which is too large or of an older type of row.
     #[inline(never)]
-    fn put_encoded<K: Record, R: Record>(
+    fn put_unusual<K: Record, R: Record>(
         &mut self,
-        (schema, index): (&TableSchema, usize),
-        table: Table<K, R>,
-        row: &R,
-    ) -> Result<(), Rejection> {
-        // An older type of row keeps the other columns of the current one.
-        self.writes.encode(index);
-        let start = self.writes.bytes.len();
-        let name = table.name;
-        columns::append_row(row, &mut self.writes.bytes).map_err(|error| {
-            self.writes.bytes.truncate(start);
-            Rejection::encoding_failed(format!("a row of {name} can't be stored: {error}"))
-        })?;
-        if !schema.has_types::<K, R>() {
-            self.widen(
+        schema: &TableSchema,
+        index: usize,
+        place: Place,
+    ) {
+        let place = match schema.has_types::<K, R>() {
+            true => Ok(place),
+            false => self.widen(
                 schema,
                 schema.columns_known_to::<K, R>().unwrap_or_default(),
                 index,
-                start,
-            )?;
-        }
-        let range = start..self.writes.bytes.len();
-        if range.len() > MAX_ROW_BYTES {
-            self.writes.bytes.truncate(start);
-            let what = format!("a row of {name}");
-            return Err(Rejection::too_large(&what, range.len() as u64, MAX_ROW_BYTES));
-        }
-        if self.writes.stored_bytes() > MAX_TRANSACTION_BYTES {
-            self.writes.bytes.truncate(start);
-            return Err(puts_too_much());
-        }
-        self.writes.changes[index] = Change::Put(range);
-        Ok(())
+                place,
+            ),
+        };
+        let put = place.and_then(|place| self.put_within_limits(index, schema.name(), place));
+        put.unwrap_or_else(|fault| fault.note_in(self.fault));
     }
 
-    /// Completes the row that has just been written at `start` with only `count` columns.
-    #[inline(never)]
+    /// Puts the value that was added last, or else removes it.
+    pub(crate) fn put_within_limits(
+        &mut self,
+        index: usize,
+        table: &str,
+        place: Place,
+    ) -> Result<(), Rejection> {
+        let checked = match place.bytes() {
+            bytes @ ..=MAX_ROW_BYTES => self.writes.check_room(bytes),
+            bytes => {
+                Err(Rejection::too_large(&format!("a row of {table}"), bytes as u64, MAX_ROW_BYTES))
+            }
+        };
+        match checked {
+            Ok(()) => self.writes.set(index, place),
+            Err(_) => self.writes.values.take_back(place),
+        }
+        checked
+    }
+
+    /// Replaces the value that was added last, which has only `count` columns, with one that keeps the
+    /// other columns of the current row.
     fn widen(
         &mut self,
         schema: &TableSchema,
         count: usize,
         index: usize,
-        start: usize,
-    ) -> Result<(), Rejection> {
-        let current = self.writes.current(index, || self.stored_row(index));
+        place: Place,
+    ) -> Result<Place, Rejection> {
+        let first = self.writes.values.get(place).unwrap_or_default().to_vec();
+        self.writes.values.take_back(place);
+        if !self.writes.has_changed(index) {
+            self.look_up(index);
+        }
+        let current = self.writes.current(index);
         let current = current.filter(|_| !planted!("an-old-handler-resets-a-column"));
-        let whole = schema.widen((&self.writes.bytes[start..], count), current);
-        self.writes.bytes.truncate(start);
-        self.writes.bytes.extend(whole.ok_or_else(|| {
+        let whole = schema.widen((&first, count), current).ok_or_else(|| {
             let name = schema.name();
             Rejection::encoding_failed(format!(
                 "a row of {name} can't be stored: the table's own type refuses it, or has no \
                  default for a column that it lacks"
             ))
-        })?);
-        Ok(())
+        })?;
+        Ok(self.writes.values.add(Some(&whole)))
     }
 
     /// A key's table and its position, or else notes a fault. A transaction may also read back what
@@ -271,127 +242,9 @@ pub(crate) fn read_other_columns<K: Record, R: Record>(
 }
 
 #[cold]
-fn puts_too_much() -> Rejection {
-    // How much it has put so far depends on the order of its puts.
-    let detail = format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
-    Rejection::new(Rejection::TOO_LARGE).with_detail(detail)
-}
-
-#[cold]
 pub(crate) fn undeclared(wanted: Use, table: &str, key: &impl Record) -> Rejection {
     let verb = if matches!(wanted, Use::Read) { "read" } else { "write" };
     let key = serde_json::to_string(key).unwrap_or_default();
     Rejection::new(Rejection::UNDECLARED_ACCESS)
         .with_detail(format!("the event did not declare that it would {verb} key {key} of {table}"))
-}
-
-/// A transaction's buffered writes, by declared key.
-#[derive(Default)]
-pub(crate) struct Writes {
-    pub changes: Vec<Change>,
-    pub bytes: Vec<u8>,
-    /// Room for decoded rows, and how much of it they take.
-    pub decoded: Vec<u8>,
-    pub decoded_bytes: usize,
-    /// What they would add to `bytes`.
-    unencoded_bytes: usize,
-    pub emits: Emits,
-}
-
-#[derive(Clone)]
-pub(crate) enum Change {
-    Untouched,
-    Deleted,
-    Put(Range<usize>),
-    Decoded { place: Range<u32>, stored_bytes: u32 },
-}
-
-impl Writes {
-    #[inline]
-    pub fn clear(&mut self) {
-        self.changes.clear();
-        self.bytes.clear();
-        self.emits.clear();
-        (self.decoded_bytes, self.unencoded_bytes) = (0, 0);
-    }
-
-    /// The size of the stored form of all that was put, with what was replaced since.
-    #[inline]
-    pub fn stored_bytes(&self) -> usize {
-        self.bytes.len() + self.unencoded_bytes
-    }
-
-    /// Puts a row without encoding it, and says whether it could. It can't if encoding might fail.
-    #[inline]
-    fn put_decoded(&mut self, index: usize, row: &impl Record) -> bool {
-        let start = self.decoded_bytes;
-        let Some(size) = decoded::write(row, &mut self.decoded[start..]) else { return false };
-        if self.stored_bytes() + size.stored_bytes > MAX_TRANSACTION_BYTES {
-            return false;
-        }
-        self.decoded_bytes += size.decoded_bytes;
-        self.unencoded_bytes += size.stored_bytes;
-        let place = start as u32..self.decoded_bytes as u32;
-        self.changes[index] = Change::Decoded { place, stored_bytes: size.stored_bytes as u32 };
-        true
-    }
-
-    /// Gives a declared key's row its stored form, if it was put decoded.
-    pub fn encode(&mut self, index: usize) {
-        let Change::Decoded { place, stored_bytes } = self.changes[index].clone() else { return };
-        let start = self.bytes.len();
-        decoded::encode(&self.decoded[place.start as usize..place.end as usize], &mut self.bytes);
-        self.unencoded_bytes -= stored_bytes as usize;
-        self.changes[index] = Change::Put(start..self.bytes.len());
-    }
-
-    /// A key's row as the transaction sees it, given the row that it began with.
-    #[inline]
-    pub fn current<'a, 'r: 'a>(
-        &'a self,
-        index: usize,
-        before: impl FnOnce() -> Option<&'r [u8]>,
-    ) -> Option<&'a [u8]> {
-        match &self.changes[index] {
-            Change::Put(range) => Some(&self.bytes[range.clone()]),
-            Change::Deleted => None,
-            Change::Untouched => before(),
-            Change::Decoded { .. } => unreachable!("it has been encoded"),
-        }
-    }
-
-    /// Puts the row that `append` writes, outside a transaction, for one of so many declared keys.
-    #[inline]
-    pub fn put(&mut self, (index, keys): (usize, usize), append: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.bytes.len();
-        append(&mut self.bytes);
-        self.changes.resize(keys, Change::Untouched);
-        self.changes[index] = Change::Put(start..self.bytes.len());
-    }
-
-    /// Likewise deletes a row.
-    pub fn delete(&mut self, (index, keys): (usize, usize)) {
-        self.changes.resize(keys, Change::Untouched);
-        self.changes[index] = Change::Deleted;
-    }
-
-    pub fn has_changed(&self, index: usize) -> bool {
-        !matches!(self.changes.get(index), None | Some(Change::Untouched))
-    }
-
-    /// Fails if so many more bytes would be over the limit on all that an event puts.
-    pub fn check_room(&self, bytes: usize) -> Result<(), Rejection> {
-        (self.stored_bytes() + bytes <= MAX_TRANSACTION_BYTES)
-            .then_some(())
-            .ok_or_else(puts_too_much)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
-        self.changes.iter().enumerate().filter_map(|(index, change)| match change {
-            Change::Untouched => None,
-            Change::Decoded { .. } => unreachable!("it has been encoded"),
-            Change::Deleted => Some((index, None)),
-            Change::Put(range) => Some((index, Some(&self.bytes[range.clone()]))),
-        })
-    }
 }

@@ -1,5 +1,7 @@
 //! What joins the API's [`Frame`] to the engine: its settings, its guard, and its outcomes' way out.
 
+use std::collections::BTreeMap;
+
 use ledgerline_api::erased::{
     CalendarTime, EventHead, Frame, FrameCall, FrameGuard, FrameSettings, LedgerTime, Metadata,
     RowWrite, TableSchema,
@@ -7,7 +9,7 @@ use ledgerline_api::erased::{
 use ledgerline_protocol::{Epoch, LaneId, Partition};
 
 use crate::Setup;
-use crate::guard::{Call, CallId, CallKind, Guard, Origin, Ruling};
+use crate::guard::{Attempt, Call, CallId, CallKind, Guard, Origin, Ruling};
 use crate::outputs::capture::{Capture, Write};
 
 /// The settings of a frame in an epoch with these times.
@@ -46,17 +48,47 @@ pub(crate) struct Watch<'a> {
     guard: &'a dyn Guard,
     epoch: Epoch,
     calendar: CalendarTime,
+    round: Option<Round<'a>>,
 }
+
+/// One of the rounds in which a frame with scopes is given the rows that it has missed.
+#[derive(Clone, Copy)]
+pub(crate) struct Round<'a> {
+    /// It is higher for each later one, and the same on every replica.
+    pub number: u32,
+    /// Whether the calls are those of [`Frame::scout`].
+    pub is_scout: bool,
+    /// Copies the rows from before the frame that a packed event could look up, by their keys.
+    pub rows_at_hand: &'a dyn Fn(&[u8]) -> RowsByKey,
+}
+
+type RowsByKey = BTreeMap<Vec<u8>, Vec<u8>>;
 
 impl<'a> Watch<'a> {
     pub fn new(guard: &'a dyn Guard, epoch: Epoch, calendar: CalendarTime) -> Watch<'a> {
-        Watch { guard, epoch, calendar }
+        Watch { guard, epoch, calendar, round: None }
+    }
+
+    /// The same for a frame with scopes, so that a poison event can be tried on the rows that it met.
+    pub fn in_round(self, round: Round<'a>) -> Watch<'a> {
+        Watch { round: Some(round), ..self }
     }
 }
 
 impl FrameGuard for Watch<'_> {
     #[inline]
-    fn enter(&self, &FrameCall { head, packed, is_ahead, keys, row }: &FrameCall) -> Ruling {
+    fn enter(&self, call: &FrameCall) -> Ruling {
+        let FrameCall { head, packed, is_ahead, keys, row, add_changes } = *call;
+        let rows_at_hand = &|| {
+            let mut rows = self.round.map(|round| (round.rows_at_hand)(packed)).unwrap_or_default();
+            add_changes(&mut rows);
+            rows
+        };
+        let attempt = self.round.map(|Round { number: round, is_scout, .. }| Attempt {
+            round,
+            is_scout,
+            rows_at_hand,
+        });
         let call = Call {
             id: CallId { epoch: self.epoch, position: head.position, kind: CallKind::Apply },
             partition: Partition::from_code(head.stream, head.partition),
@@ -65,8 +97,8 @@ impl FrameGuard for Watch<'_> {
             event: packed,
             metadata: &Metadata::NONE,
             keys,
-            row,
-            attempt: None,
+            row: &|key| row(key),
+            attempt: attempt.as_ref(),
         };
         match is_ahead {
             false => self.guard.enter(&call),

@@ -8,7 +8,7 @@ use std::fmt;
 
 pub(crate) use ledgerline_api::erased::POISON;
 pub use ledgerline_api::erased::Ruling;
-use ledgerline_api::erased::{CalendarTime, LookUps, Metadata, PackedKeys, StreamId};
+use ledgerline_api::erased::{CalendarTime, Metadata, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -75,7 +75,6 @@ pub struct Attempt<'a> {
     pub is_scout: bool,
     /// Copies all the rows that it could look up, by their keys.
     pub rows_at_hand: &'a dyn Fn() -> BTreeMap<Vec<u8>, Vec<u8>>,
-    pub(crate) look_ups: &'a dyn LookUps,
 }
 
 impl<'a> Call<'a> {

@@ -54,4 +54,5 @@ fn definition(version: u32) -> ApplicationBuilder {
         .stream_with("transfers", 24, MovementCodec(Kind::Transfer))
         .stream_with("payments", 36, MovementCodec(Kind::Payment))
         .stream_with("refunds", 4, MovementCodec(Kind::Refund))
+        .parse_ahead::<Movement>()
 }

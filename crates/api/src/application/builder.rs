@@ -1,6 +1,5 @@
 //! Defining an application, and the checks that its definition must pass.
 
-use std::any::TypeId;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,23 +126,26 @@ impl ApplicationBuilder {
     pub fn stream<E: Event + DeserializeOwned>(self, name: &str, partitions: u32) -> Self {
         let mut builder = self.stream_with::<E>(name, partitions, Json);
         let stream = builder.application.streams.last_mut().expect("it was just added");
-        stream.json_type = Some(TypeId::of::<E>());
         stream.read_members = ReadMembers::of::<E>();
         builder
     }
 
-    /// Lets executors parse the events of type `E` while they wait for rows, in the JSON
-    /// [streams](Self::stream) that have been added. This affects speed, never results.
-    pub fn parse_ahead<E: Event + DeserializeOwned + Send>(mut self) -> Self {
+    /// Lets the events of type `E` be parsed while they wait for rows, in the streams that have been
+    /// added. This affects speed, never results.
+    pub fn parse_ahead<E: Event + Send>(mut self) -> Self {
+        let streams = self.application.streams.iter_mut();
+        let found = streams.map(StreamSchema::parse_ahead::<E>).filter(|&is_of_type| is_of_type);
         let name = std::any::type_name::<E>();
-        let mut found = Err(format!("parse_ahead: no JSON stream of {name} is added before it"));
-        for stream in &mut self.application.streams {
-            if stream.json_type == Some(TypeId::of::<E>()) {
-                stream.parse_ahead = Some(|value| Some(Box::<E>::new(Json.parse(value).ok()?)));
-                found = Ok(());
-            }
-        }
+        let found =
+            found.last().ok_or(format!("parse_ahead: no stream of {name} is added before it"));
         self.noting(found)
+    }
+
+    /// Adds a stream in another language than Rust.
+    #[doc(hidden)]
+    pub fn erased_stream(mut self, stream: StreamSchema) -> Self {
+        self.application.streams.push(stream);
+        self
     }
 
     /// Adds a stream whose events are read by `codec`.
@@ -202,7 +204,7 @@ impl ApplicationBuilder {
     fn add_timers(&mut self, stream_name: &'static str) -> Result<TableId, String> {
         let stream = self.application.stream_named(stream_name);
         let stream = stream.ok_or(format!("no stream {stream_name} is added before them"))?;
-        let parser = self.application.streams[usize::from(stream.0)].parser.clone();
+        let parser = self.application.streams[usize::from(stream.0)].parser();
         self.application.has_timers = true;
         self.add_table(|id| TimerTable { stream, stream_name, parser }.into_schema(id))
     }
@@ -222,7 +224,10 @@ impl ApplicationBuilder {
     /// Checks the definition.
     pub fn build(self) -> Result<Application, BuildError> {
         let Self { mut application, problem } = self;
-        application.streams.iter_mut().for_each(|it| it.outputs.clone_from(&application.outputs));
+        for stream in &mut application.streams {
+            stream.outputs.clone_from(&application.outputs);
+            stream.has_indexes = application.tables.iter().any(|table| !table.indexes.is_empty());
+        }
         if let Some(problem) = problem.or_else(|| check(&application).err()) {
             return Err(BuildError { application: application.name, problem });
         }

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, IndexSchema, Metadata, Outcome, OutputSchema,
-    Rows, StreamId, StreamSchema, TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, IndexSchema, LookUps, Metadata, Outcome,
+    OutputSchema, StreamId, StreamSchema, TableId, TableSchema,
 };
 use crate::{SourceRecord, Table};
 
@@ -231,21 +231,24 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.apply_decoded(stream, packed, keys, (&|index| row(index), None, None), out);
+        self.apply_in_scopes(stream, (packed, keys), row, None, out);
     }
 
-    /// As [`apply`](Self::apply), but if it is given decoded rows, it leaves those that it puts decoded
-    /// too. `out` is then for [`Applied`](crate::erased::Applied), or for [`Effects::encode`].
-    #[inline]
-    pub fn apply_decoded<'r>(
+    /// As [`apply`](Self::apply), with the rows in the event's scopes. Without those, its scopes are empty.
+    pub fn apply_in_scopes<'r>(
         &self,
         stream: StreamId,
-        packed: &[u8],
-        keys: usize,
-        rows: Rows<'r>,
+        event: (&[u8], usize),
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        look_ups: Option<&dyn LookUps>,
         out: &mut Effects,
     ) {
-        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, rows, out);
+        out.apply(
+            (&self.tables, stream, &self.streams[usize::from(stream.0)]),
+            event,
+            row,
+            look_ups,
+        );
     }
 
     /// As [`apply`](Self::apply), for an event that the engine rejects without calling the
@@ -258,7 +261,7 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.streams[usize::from(stream.0)].reject(packed, rejection, row, out);
+        out.reject(&self.streams[usize::from(stream.0)], packed, rejection, row);
     }
 
     /// Whether a declared key stands for a whole table or parent.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Application;
 use crate::erased::{
     CalendarTime, Declaration, Effects, EventPayload, LedgerTime, LookUps, Metadata, OutcomeFrame,
-    Outcomes, Rows, Status, StreamId, TableSchema, table_of,
+    Outcomes, Status, StreamId, TableSchema, table_of,
 };
 use crate::rules::Rules;
 use crate::unfetched::Unfetched;
@@ -108,7 +108,6 @@ impl Application {
             Some((reason, _)) if FAULTS.contains(&reason) => note(reason.as_bytes()),
             _ => note(effects.outcome().0),
         }
-        effects.encode();
         for (index, row) in effects.writes() {
             let key = effects.key(index);
             let table = self.tables().get(usize::from(table_of(key).0))?;
@@ -155,8 +154,8 @@ impl Application {
         let row = |index: usize| rows[index].flatten();
         let (none, packed) = (BTreeMap::new(), declaration.packed());
         let in_scopes = Unfetched::new(&none);
-        let given: Rows = (&row, None, Some(&in_scopes));
-        panics::quietly(|| self.apply_decoded(stream, packed, rows.len(), given, out));
+        let event = (packed, rows.len());
+        panics::quietly(|| self.apply_in_scopes(stream, event, &row, Some(&in_scopes), out));
         (!in_scopes.has_missed()).then_some(())
     }
 

@@ -48,7 +48,7 @@ pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), Ro
     check_fields(row)?;
     let start = out.len();
     stored::append(row, out).map_err(RowError::new)?;
-    stored::check_readable::<R>(&out[start..]).map_err(RowError::new)
+    stored::check_appended::<R>(out, start).map_err(RowError::new)
 }
 
 struct Writer<'a> {

@@ -154,6 +154,10 @@ impl ReadMembers {
     pub fn of<E: DeserializeOwned>() -> ReadMembers {
         let mut names: &[&str] = &[];
         _ = panics::quietly(|| panics::contain(|| E::deserialize(StructProbe(&mut names)).is_ok()));
+        ReadMembers::named(names)
+    }
+
+    pub fn named(names: &[&str]) -> ReadMembers {
         ReadMembers(names.iter().map(|name| name_digest(name.as_bytes())).collect())
     }
 

@@ -3,7 +3,6 @@
 //! A stored key is `[table: u8][slot: u16, big-endian][the key's own bytes]`. The slot depends on
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
 
-mod applied;
 mod emits;
 mod expiry;
 mod generated;
@@ -11,13 +10,12 @@ pub(crate) mod likeness;
 mod metadata;
 mod once;
 mod scope;
-mod stream;
+pub(crate) mod stream;
 mod table;
 pub(crate) mod timers;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::applied::{Applied, DecodedRows, Written};
 pub(crate) use self::emits::Emits;
 pub use self::emits::{
     Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema, RESERVED_HEADERS,
@@ -27,7 +25,10 @@ pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
 pub use self::scope::{LookUps, Span, end_of, table_scope};
-pub use self::stream::{Declaration, Effects, StreamSchema};
+pub use self::stream::{
+    Declaration, Declaring, Effects, Ending, EventRows, PackedEvent, PreparedEvent, StreamLogic,
+    StreamRunner, StreamSchema,
+};
 pub use self::table::TableSchema;
 pub use self::table::index::IndexSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
@@ -41,9 +42,10 @@ pub use crate::frame::{
     EventHead, Frame, FrameCall, FrameGuard, FrameSettings, Misfit, POISON, Progress, RowWrite,
     Ruling, Slot, TableSet, Unguarded,
 };
-pub use crate::key_set::PackedKeys;
+pub use crate::keys::StoredKeys;
 pub use crate::numbers::{json_numbers, without_exponent};
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
+pub use crate::packed::PackedKeys;
 pub use crate::panics::quietly;
 pub use crate::rules::Rules;
 
@@ -72,14 +74,6 @@ pub const MAX_RESULT_BYTES: usize = 64 << 10;
 pub const KEY_PREFIX_BYTES: usize = 3;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
-/// An event's rows in their stored form, those of them that are also at hand decoded, and the rows in
-/// its scopes. Without those, its scopes are empty.
-pub type Rows<'r> =
-    (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>, Option<&'r dyn LookUps>);
-
-/// An event that has been [parsed ahead](crate::ApplicationBuilder::parse_ahead).
-pub type ParsedEvent = Box<dyn std::any::Any + Send>;
 
 /// An index into [`Application::tables`](crate::Application::tables).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

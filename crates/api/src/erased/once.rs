@@ -189,7 +189,7 @@ impl<'a> Undeclarable<'a> {
 /// What is known of an event when it meets its id's row.
 pub(super) struct Arrival<'a> {
     /// A row [of bytes](OF_BYTES) that has either of these is of the same event.
-    pub byte_digests: [u64; 2],
+    pub byte_digests: &'a dyn Fn() -> [u64; 2],
     /// An event of a batch before version 9 has none.
     pub likeness: Option<Likeness<'a>>,
     /// Whether it has looked at its record's key.
@@ -211,7 +211,7 @@ impl Arrival<'_> {
             stored::append(&row, out).expect("a row can be written to memory");
         };
         let Some(Likeness { digest, members }) = self.likeness else {
-            return append(OF_BYTES, self.byte_digests[0], &fields, out);
+            return append(OF_BYTES, (self.byte_digests)()[0], &fields, out);
         };
         let start = out.len();
         if !members.is_empty() {
@@ -238,7 +238,7 @@ impl Arrival<'_> {
                 let first = Likeness { digest: first.digest, members: members.as_chunks().0 };
                 own.compare(first, read, self.reads_key)
             }
-            None if self.byte_digests.contains(&first.digest) => Resemblance::Same,
+            None if (self.byte_digests)().contains(&first.digest) => Resemblance::Same,
             // Other bytes may spell the same values, and an honest retry must not hear that it failed.
             None => Resemblance::Alike,
         };

@@ -55,6 +55,9 @@ pub trait LookUps {
 
     /// Whether the running event has missed anything.
     fn has_missed(&self) -> bool;
+
+    /// A [frame](super::Frame) is about to run an event, which has missed nothing yet.
+    fn begin_event(&self) {}
 }
 
 impl LookUps for BTreeMap<Vec<u8>, Vec<u8>> {

@@ -1,31 +1,54 @@
 //! The steps of a frame that call the application.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::PoisonError;
 
-use super::values::Place;
-use super::{Frame, FrameCall, FrameGuard, POISON, Progress, Ruling, Write, narrow, widen};
+use super::guard::RowsByKey;
+use super::{
+    Done, Frame, FrameCall, FrameGuard, POISON, Progress, Row, Ruling, Slot, narrow, widen,
+};
+use crate::erased::stream::{Work, not_unpacked};
 use crate::erased::{LookUps, Outcome, table_of};
+use crate::key_set::Access;
+use crate::packed::Tail;
+use crate::reach::ScopedRows;
+use crate::values::Place;
+use crate::{outcome, panics};
 
 /// The outcome of an event whose rows are over [`FrameSettings::transaction_bytes`](super::FrameSettings).
 const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
     "too_large",
     br#""detail":"the rows that the event declares have more than 64 MiB in all""#,
 );
+/// An event may leave so many bytes behind that it has only looked up, or has put and replaced.
+const SPARE_BYTES: usize = 2048;
 
 impl Frame {
     /// Unpacks the events of the streams that [allow it](crate::ApplicationBuilder::parse_ahead), so that
     /// [`apply`](Self::apply) has less to do. It changes no outcome. Skip it if nothing waits for this frame.
     pub fn prepare(&mut self, guard: &impl FrameGuard) -> Progress {
-        for event in &mut self.events[self.ends.len()..] {
+        self.index_keys();
+        let runners = self.runners.get_mut().unwrap_or_else(PoisonError::into_inner);
+        for event in &mut self.events[self.done.len()..] {
             let stream = &self.application.streams()[usize::from(event.head.stream.0)];
-            if !stream.parses_ahead() || own(&mut event.parsed).is_some() {
+            if !stream.parses_ahead() || event.prepared.is_some() {
                 continue;
             }
             let packed = &self.packed[widen(&event.packed)];
-            let call =
-                FrameCall { head: &event.head, packed, is_ahead: true, keys: 0, row: &|_| None };
+            let Some(tail) = Tail::read(&packed[event.tail as usize..], event.keys.len()) else {
+                continue;
+            };
+            let call = FrameCall {
+                head: &event.head,
+                packed,
+                is_ahead: true,
+                keys: 0,
+                row: &|_| None,
+                add_changes: &|_| (),
+            };
             if guard.enter(&call) == Ruling::Run {
-                *own(&mut event.parsed) = stream.parse_ahead(packed);
+                let runner = runners.of(event.head.stream, stream);
+                let prepare = || panics::contain(|| runner.prepare(tail.bytes));
+                event.prepared = tail.rules.govern(prepare).ok().flatten();
                 if !guard.leave() {
                     return Progress::Held;
                 }
@@ -45,81 +68,202 @@ impl Frame {
         look_ups: Option<&dyn LookUps>,
         guard: &impl FrameGuard,
     ) -> Progress {
-        while self.applied() < until.min(self.events.len()) {
+        self.index_keys();
+        for event in self.done.len()..until.min(self.events.len()) {
             if self.produced_bytes > room_bytes {
                 return Progress::Full;
             }
-            if !self.run_next(look_ups, guard) {
-                return Progress::Held;
+            let progress = self.run(event, look_ups, guard);
+            if progress != Progress::Done {
+                self.work.writes.cancel();
+                self.work.keys.drop_unnamed();
+                return progress;
             }
-            if look_ups.is_some_and(LookUps::has_missed) {
-                return Progress::Missed;
-            }
-            self.commit();
+            self.commit(event);
+            self.outcomes.extend_from_slice(&self.work.outcome);
+            self.produced_bytes += self.work.outcome.len();
+            self.done.push(Done {
+                first_key: self.work.keys.first() as u32,
+                changes_end: self.work.writes.all.len() as u32,
+                outcome_end: narrow(0..self.outcomes.len()).end,
+            });
         }
         Progress::Done
     }
 
-    /// Leaves what the next event does in `effects`, and says whether the guard lets the frame go on.
-    #[inline]
-    fn run_next(&mut self, look_ups: Option<&dyn LookUps>, guard: &impl FrameGuard) -> bool {
-        let Frame { application, settings, events, rows, values, effects, .. } = self;
-        let event = &mut events[self.ends.len()];
-        let (packed, uses) = (&self.packed[widen(&event.packed)], &self.uses[widen(&event.uses)]);
-        let place = |key: usize| rows[uses[key].0 as usize].place;
-        let row = |key: usize| values.get(place(key));
+    /// Lets the keys that events name be found, in the tables that have scopes.
+    fn index_keys(&mut self) {
+        let Frame { overlay, work: Work { keys, .. }, uses, .. } = self;
+        if overlay.tables.is_empty() || std::mem::replace(&mut overlay.is_built, true) {
+            return;
+        }
+        for (index, &slot) in uses.iter().enumerate() {
+            let (table, key) = keys.among_all(index);
+            if overlay.tables.contains(table) {
+                overlay.entry(keys, key, || slot);
+            }
+        }
+    }
+
+    /// Leaves what an event does in `work`.
+    #[inline(always)]
+    pub(super) fn run(
+        &mut self,
+        index: usize,
+        look_ups: Option<&dyn LookUps>,
+        guard: &impl FrameGuard,
+    ) -> Progress {
+        let Frame { application, settings, rows, work, overlay, .. } = self;
+        let event = &mut self.events[index];
+        let packed = &self.packed[widen(&event.packed)];
+        let uses = &self.uses[widen(&event.keys)];
+        work.keys.select(widen(&event.keys));
+        work.writes.begin(uses.iter().map(|slot| rows[slot.0 as usize].place));
+        let Some(tail) = Tail::read(&packed[event.tail as usize..], uses.len()) else {
+            outcome::write_rejected(&not_unpacked(), &mut work.outcome);
+            return Progress::Done;
+        };
+        let stream = &application.streams()[usize::from(event.head.stream.0)];
         // The first test spares nearly every event the sum.
         let is_oversized = event.is_oversized
-            || values.len() > settings.transaction_bytes
-                && (0..uses.len()).map(|key| place(key).bytes()).sum::<usize>()
-                    > settings.transaction_bytes;
-        let (stream, keys) = (event.head.stream, uses.len());
-        let effects = own(effects);
-        (effects.now, effects.parsed) = (settings.calendar, own(&mut event.parsed).take());
-        let call = FrameCall { head: &event.head, packed, is_ahead: false, keys, row: &row };
-        match (!is_oversized).then(|| guard.enter(&call)) {
-            Some(Ruling::Run) => {
-                let row = |key| row(key);
-                application.apply_decoded(stream, packed, keys, (&row, None, look_ups), effects);
-                return guard.leave();
-            }
-            Some(Ruling::Hold) => return false,
-            Some(Ruling::Reject) => application.reject(stream, packed, POISON, &row, effects),
-            None => application.reject(stream, packed, ROWS_TOO_LARGE, &row, effects),
+            || work.writes.values.len() > settings.transaction_bytes
+                && work.writes.changes().iter().map(|change| change.before.bytes()).sum::<usize>()
+                    > settings.transaction_bytes
+                && !planted!("an-oversized-event-runs-ahead");
+        let row = &|key| work.writes.before(key);
+        let add_changes = &|all: &mut RowsByKey| overlay.add_changes(work, rows, all);
+        let (head, keys) = (&event.head, uses.len());
+        let call = FrameCall { head, packed, is_ahead: false, keys, row, add_changes };
+        let rejection = match (!is_oversized).then(|| guard.enter(&call)) {
+            Some(Ruling::Run) => None,
+            Some(Ruling::Hold) => return Progress::Held,
+            Some(Ruling::Reject) => Some(&POISON),
+            None => Some(&ROWS_TOO_LARGE),
+        };
+        if planted!("the-engine-rejects-a-paid-id") && rejection.is_some() {
+            (0..uses.len()).for_each(|key| work.writes.change_mut(key).before = Place::ABSENT);
         }
-        true
+        let runners = self.runners.get_mut().unwrap_or_else(PoisonError::into_inner);
+        let mut scoped = ScopedRows { look_ups, frame: Some((overlay, rows)) };
+        look_ups.inspect(|look_ups| look_ups.begin_event());
+        stream.settle(&tail, settings.calendar, work, |work| match rejection {
+            Some(rejection) => work.outcome = rejection.to_frame(),
+            None => {
+                let runner = runners.of(event.head.stream, stream);
+                let (shell, event) =
+                    ((application.tables(), settings.calendar), (&tail, event.prepared.take()));
+                stream.run(shell, event, runner, scoped.reborrow(), work);
+            }
+        });
+        if rejection.is_none() && !guard.leave() {
+            return Progress::Held;
+        }
+        // A change feed also needs the row that a write replaces.
+        for key in uses.len()..work.writes.changes().len() {
+            if work.writes.has_changed(key)
+                && settings.captured.contains(table_of(work.keys.stored(key)))
+                && !planted!("the-feed-takes-a-put-for-an-insert")
+            {
+                scoped.load(key, &work.keys, &mut work.writes);
+                panics::hush(false);
+            }
+        }
+        if look_ups.is_some_and(LookUps::has_missed) { Progress::Missed } else { Progress::Done }
     }
 
-    #[inline]
-    fn commit(&mut self) {
-        let uses = &self.uses[widen(&self.events[self.ends.len()].uses)];
-        let effects = own(&mut self.effects);
-        for (index, value) in effects.writes() {
-            let key = effects.key(index);
-            let row = &mut self.rows[uses[index].0 as usize];
-            let after = value.map_or(Place::ABSENT, |value| self.values.add(value));
-            let table = &self.application.tables()[usize::from(table_of(key).0)];
-            if let Some(lifetime) = table.lifetime().filter(|_| value.is_some()) {
-                self.values.add_deadline(self.settings.time.plus(lifetime));
-            }
-            let before = std::mem::replace(&mut row.place, after);
-            row.is_changed = true;
-            let is_captured = self.settings.captured.contains(table.id());
-            self.produced_bytes +=
-                key.len() + after.bytes() + if is_captured { before.bytes() } else { 0 };
-            let start = self.written_keys.len();
-            self.written_keys.extend_from_slice(key);
-            let key = narrow(start..self.written_keys.len());
-            self.writes.push(Write { key, before, after, is_named: true });
+    /// Points the slots at what the event that has just run has written.
+    #[inline(always)]
+    pub(super) fn commit(&mut self, event: usize) {
+        if !self.is_plain || self.work.writes.added_bytes() > SPARE_BYTES {
+            return self.commit_any(event);
         }
-        let outcome = effects.outcome().0;
-        self.produced_bytes += outcome.len();
-        self.outcomes.extend_from_slice(outcome);
-        self.ends.push((self.writes.len() as u32, narrow(0..self.outcomes.len()).end));
+        let Work { keys, writes, .. } = &self.work;
+        let uses = &self.uses[widen(&self.events[event].keys)];
+        let mut bytes = 0_usize;
+        for ((change, slot), key_bytes) in writes.changes().iter().zip(uses).zip(keys.lengths()) {
+            let row = &mut self.rows[slot.0 as usize];
+            row.place = change.current();
+            row.is_changed |= change.is_written();
+            let written_bytes = if change.is_written() { key_bytes } else { 0 };
+            bytes = bytes.wrapping_add(written_bytes).wrapping_add(change.after.bytes());
+        }
+        self.produced_bytes += bytes;
     }
-}
 
-#[inline]
-fn own<T>(unlocked: &mut Mutex<T>) -> &mut T {
-    unlocked.get_mut().unwrap_or_else(PoisonError::into_inner)
+    #[inline(never)]
+    pub(super) fn commit_any(&mut self, event: usize) {
+        self.drop_garbage();
+        let Frame { application, settings, rows, overlay, work: Work { keys, writes, .. }, .. } =
+            self;
+        let uses = &self.uses[widen(&self.events[event].keys)];
+        for index in 0..writes.changes().len() {
+            let change = writes.change(index);
+            if !change.is_written() {
+                continue;
+            }
+            let key = keys.stored(index);
+            let table = &application.tables()[usize::from(table_of(key).0)];
+            if let Some(lifetime) = table.lifetime() {
+                writes.values.set_deadline(change.after, settings.time.plus(lifetime));
+            }
+            let is_captured = settings.captured.contains(table.id());
+            self.produced_bytes += key.len() + change.after.bytes();
+            self.produced_bytes += if is_captured { change.before.bytes() } else { 0 };
+            let named = uses.get(index).copied();
+            let is_indexed = overlay.tables.contains(table.id());
+            let slot = match named.filter(|slot| !is_indexed || rows[slot.0 as usize].is_changed) {
+                Some(slot) => slot,
+                None => {
+                    let entry = overlay.entry(keys, keys.place(index), || {
+                        let expires = table.lifetime().is_some();
+                        rows.push(Row { place: Place::ABSENT, expires, is_changed: false });
+                        Slot(rows.len() as u32 - 1)
+                    });
+                    overlay
+                        .changed
+                        .extend((!rows[entry.slot.0 as usize].is_changed).then_some(entry));
+                    entry.slot
+                }
+            };
+            let row = &mut rows[slot.0 as usize];
+            if let Some(undo) = &mut self.undo {
+                undo.push((slot, *row));
+            }
+            if !(change.after == Place::ABSENT && planted!("a-delete-stays-in-its-event")) {
+                (row.place, row.is_changed) = (change.after, true);
+            }
+        }
+    }
+
+    /// Frees what the event that has just run has only looked up, or has put and replaced, if that is much.
+    fn drop_garbage(&mut self) {
+        let Work { keys, writes, .. } = &mut self.work;
+        let added_bytes = writes.added_bytes() + keys.unnamed_bytes();
+        if added_bytes <= SPARE_BYTES {
+            return;
+        }
+        let kept = |(index, row): (usize, Option<&[u8]>)| {
+            keys.stored(index).len() + row.map_or(0, <[u8]>::len) + size_of::<u64>()
+        };
+        if added_bytes <= SPARE_BYTES + 2 * writes.iter().map(kept).sum::<usize>() {
+            return;
+        }
+        let named = writes.named();
+        let copies = Vec::from_iter(writes.iter().map(|(index, after)| {
+            let key = keys.stored(index);
+            let is_needed = index >= named && self.settings.captured.contains(table_of(key));
+            let before = is_needed.then(|| writes.before(index).map(Vec::from));
+            (index, key.to_vec(), before, after.map(Vec::from))
+        }));
+        writes.undo();
+        keys.drop_unnamed();
+        for (index, key, before, after) in copies {
+            let index = if index < named { index } else { keys.push_stored(&key, Access::NONE) };
+            writes.extend_to(keys.len());
+            if let Some(before) = before {
+                writes.change_mut(index).before = writes.values.add(before.as_deref());
+            }
+            writes.change_mut(index).after = writes.values.add(after.as_deref());
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! Letting the engine watch each call that a frame makes of the application, and stop one.
 
+use std::collections::BTreeMap;
+
 use super::EventHead;
 use crate::erased::Outcome;
 
@@ -32,7 +34,11 @@ pub struct FrameCall<'a> {
     pub keys: usize,
     /// The row of each of them.
     pub row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+    /// Lays what the frame has changed in tables with scopes over some rows.
+    pub add_changes: &'a dyn Fn(&mut RowsByKey),
 }
+
+pub(super) type RowsByKey = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Watches a frame's calls. It is asked twice an event, so it must be cheap.
 pub trait FrameGuard {

@@ -10,19 +10,22 @@
 
 mod apply;
 mod guard;
-mod values;
+mod overlay;
+mod scouts;
+mod view;
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::guard::{FrameCall, FrameGuard, POISON, Ruling, Unguarded};
-use self::values::{Place, Values};
+pub(crate) use self::overlay::Overlay;
+use self::scouts::Scouts;
 use crate::Application;
-use crate::erased::{
-    CalendarTime, Effects, LedgerTime, OutcomeFrame, PackedKeys, ParsedEvent, StreamId, TableId,
-};
+use crate::erased::stream::{Runners, Work};
+use crate::erased::{CalendarTime, LedgerTime, OutcomeFrame, PreparedEvent, StreamId, TableId};
+use crate::values::Place;
 
 /// The number of one of a frame's rows. They count from 0, in the order in which they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,7 +89,7 @@ pub struct EventHead {
     pub offset: i64,
 }
 
-/// An event has an unknown stream or slot, or another number of slots than of keys.
+/// An event has an unknown stream, table or slot, or another number of slots than of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Misfit;
 
@@ -106,6 +109,8 @@ pub enum Progress {
 /// What one event did to one row. Neither row has a deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowWrite<'a> {
+    /// The key's place among those of its event.
+    pub index: usize,
     /// The stored key.
     pub key: &'a [u8],
     /// The row that it replaced. If the event has not named the key, this is known only in a
@@ -124,61 +129,70 @@ pub struct Frame {
     events: Vec<Event>,
     /// The packed events, end to end.
     packed: Vec<u8>,
-    /// The slot of each key of each event.
+    /// The slot of each key that an event names. Those keys are the first of `work`.
     uses: Vec<Slot>,
     rows: Vec<Row>,
-    values: Values,
-    writes: Vec<Write>,
-    /// The stored key of each write.
-    written_keys: Vec<u8>,
+    work: Work,
+    overlay: Overlay,
+    scouts: Scouts,
+    /// While scouts run, the rows as they were before each write.
+    undo: Option<Vec<(Slot, Row)>>,
     outcomes: Vec<u8>,
-    /// For each event that has run, where its writes and its outcome end.
-    ends: Vec<(u32, u32)>,
+    done: Vec<Done>,
     produced_bytes: usize,
+    expiring: TableSet,
+    /// Whether no write needs more than its slot to be pointed at it: it has no scopes, deadlines or feeds.
+    is_plain: bool,
     /// It is never locked. It only lets other threads read the rest of the frame.
-    effects: Mutex<Effects>,
+    runners: Mutex<Runners>,
 }
 
 struct Event {
     head: EventHead,
     packed: Range<u32>,
-    uses: Range<u32>,
+    /// Where its keys end in its packed form.
+    tail: u32,
+    keys: Range<u32>,
     is_oversized: bool,
-    parsed: Mutex<Option<ParsedEvent>>,
+    prepared: Option<PreparedEvent>,
 }
 
 #[derive(Clone, Copy)]
-struct Row {
+pub(crate) struct Row {
     place: Place,
     /// Whether a deadline follows its value.
     expires: bool,
     is_changed: bool,
 }
 
-struct Write {
-    key: Range<u32>,
-    before: Place,
-    after: Place,
-    is_named: bool,
+/// Where to find what an event did.
+#[derive(Clone, Copy, Default)]
+struct Done {
+    first_key: u32,
+    changes_end: u32,
+    outcome_end: u32,
 }
 
 impl Frame {
     /// An empty frame. Call [`begin`](Self::begin) next.
     pub fn new(application: Arc<Application>) -> Frame {
         Frame {
+            expiring: application.expiring_tables().collect(),
             application,
             settings: FrameSettings::default(),
             events: Vec::new(),
             packed: Vec::new(),
             uses: Vec::new(),
             rows: Vec::new(),
-            values: Values::default(),
-            writes: Vec::new(),
-            written_keys: Vec::new(),
+            work: Work::default(),
+            overlay: Overlay::default(),
+            scouts: Scouts::default(),
+            undo: None,
             outcomes: Vec::new(),
-            ends: Vec::new(),
+            done: Vec::new(),
             produced_bytes: 0,
-            effects: Mutex::default(),
+            is_plain: false,
+            runners: Mutex::default(),
         }
     }
 
@@ -189,35 +203,50 @@ impl Frame {
         self.packed.clear();
         self.uses.clear();
         self.rows.clear();
-        self.values.clear();
-        self.writes.clear();
-        self.written_keys.clear();
+        self.work.keys.clear();
+        self.work.writes.clear();
+        self.overlay.clear();
+        self.scouts = Scouts::default();
         self.outcomes.clear();
-        self.ends.clear();
+        self.done.clear();
         self.produced_bytes = 0;
+        self.is_plain = self.expiring.is_empty() && settings.captured.is_empty();
+        self.runners.get_mut().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
     /// Adds a slot with a row as it is stored, which is with its deadline if the table expires. An
     /// expired row counts as absent. A scope needs a slot too, with no row.
     #[inline]
     pub fn add_row(&mut self, table: TableId, stored: Option<&[u8]>) -> Slot {
-        let schema = self.application.tables().get(usize::from(table.0));
-        let expires = schema.is_some_and(|schema| schema.lifetime().is_some());
-        let place = self.values.add_stored(stored, expires.then_some(self.settings.time));
+        let expires = self.expiring.contains(table);
+        let place =
+            self.work.writes.values.add_stored(stored, expires.then_some(self.settings.time));
         self.rows.push(Row { place, expires, is_changed: false });
         Slot(self.rows.len() as u32 - 1)
     }
 
-    /// Replaces a slot's row, before any event has used it. This is how a row is carried over from an
+    /// Adds a slot with a row that has no deadline, and has not expired.
+    #[inline]
+    pub fn add_value(&mut self, value: Option<&[u8]>) -> Slot {
+        let place = self.work.writes.values.add(value);
+        self.rows.push(Row { place, expires: false, is_changed: false });
+        Slot(self.rows.len() as u32 - 1)
+    }
+
+    /// Replaces a slot's row, unless an event has written it. This is how a row is carried over from an
     /// earlier frame: `later.set_row(slot, earlier.row(its_slot))`.
     #[inline]
     pub fn set_row(&mut self, slot: Slot, stored: Option<&[u8]>) {
         let row = &mut self.rows[slot.0 as usize];
-        row.place = self.values.add_stored(stored, row.expires.then_some(self.settings.time));
+        if !row.is_changed {
+            let now = row.expires.then_some(self.settings.time);
+            row.place = self.work.writes.values.add_stored(stored, now);
+        }
     }
 
     /// Adds a [packed](crate::erased::Declaration::packed) event, with a slot for each of its
-    /// [keys](PackedKeys), in their order. All events must give one key the same slot.
+    /// [keys](crate::erased::PackedKeys), in their order. All events must give one key the same slot.
+    /// None can be added once a frame with scopes has been prepared or applied.
     #[inline]
     pub fn add_event(
         &mut self,
@@ -225,23 +254,36 @@ impl Frame {
         packed: &[u8],
         slots: impl IntoIterator<Item = Slot>,
     ) -> Result<(), Misfit> {
-        let (first_use, start) = (self.uses.len(), self.packed.len());
+        let (first_use, extent) = (self.uses.len(), self.work.keys.extent());
         self.uses.extend(slots);
-        let uses = &self.uses[first_use..];
-        if usize::from(head.stream.0) >= self.application.streams().len()
-            || uses.len() != PackedKeys(packed).count()
-            || uses.iter().any(|slot| slot.0 as usize >= self.rows.len())
-        {
-            self.uses.truncate(first_use);
+        let (keys, tail) = self.work.keys.add_packed(packed);
+        let Frame { application, overlay, work, uses, rows, .. } = self;
+        let mut fits = usize::from(head.stream.0) < application.streams().len()
+            && keys == (first_use..uses.len())
+            && !overlay.is_built;
+        for (place, slot) in keys.clone().zip(&uses[first_use..]) {
+            let (table, key) = work.keys.among_all(place);
+            let schema = application.tables().get(usize::from(table.0));
+            fits &= schema.is_some() && (slot.0 as usize) < rows.len();
+            if schema.is_some_and(|schema| schema.is_scope(work.keys.bytes_at(key))) {
+                overlay.tables.insert(table);
+                self.is_plain = false;
+            }
+        }
+        if !fits {
+            uses.truncate(first_use);
+            work.keys.truncate(extent);
             return Err(Misfit);
         }
+        let start = self.packed.len();
         self.packed.extend_from_slice(packed);
         self.events.push(Event {
             head,
             packed: narrow(start..self.packed.len()),
-            uses: narrow(first_use..self.uses.len()),
+            tail: tail as u32,
+            keys: narrow(keys),
             is_oversized: false,
-            parsed: Mutex::default(),
+            prepared: None,
         });
         Ok(())
     }
@@ -271,7 +313,7 @@ impl Frame {
     /// How many of its events have run.
     #[inline]
     pub fn applied(&self) -> usize {
-        self.ends.len()
+        self.done.len()
     }
 
     /// The size of the outcomes, keys and rows that those have written. It is the same on every replica.
@@ -290,13 +332,18 @@ impl Frame {
     #[inline]
     pub fn row(&self, slot: Slot) -> Option<&[u8]> {
         let row = &self.rows[slot.0 as usize];
-        self.values.stored(row.place, row.expires)
+        let values = &self.work.writes.values;
+        if row.expires {
+            values.with_trailer(row.place).map(|stored| stored.0)
+        } else {
+            values.get(row.place)
+        }
     }
 
     /// The same without any deadline, as a read gives it.
     #[inline]
     pub fn value(&self, slot: Slot) -> Option<&[u8]> {
-        self.values.get(self.rows[slot.0 as usize].place)
+        self.work.writes.values.get(self.rows[slot.0 as usize].place)
     }
 
     /// Whether an event of this frame has put or deleted a slot's row.
@@ -308,19 +355,35 @@ impl Frame {
     /// The outcome of an event that has run.
     #[inline]
     pub fn outcome(&self, event: usize) -> OutcomeFrame<'_> {
-        OutcomeFrame(&self.outcomes[self.start_of(event).1 as usize..self.ends[event].1 as usize])
+        let place = self.before(event).outcome_end..self.done[event].outcome_end;
+        OutcomeFrame(&self.outcomes[widen(&place)])
     }
 
     /// What an event that has run did to its rows.
     #[inline]
     pub fn writes(&self, event: usize) -> impl Iterator<Item = RowWrite<'_>> {
-        let writes = &self.writes[self.start_of(event).0 as usize..self.ends[event].0 as usize];
-        writes.iter().map(|write| RowWrite {
-            key: &self.written_keys[widen(&write.key)],
-            before: self.values.get(write.before),
-            after: self.values.get(write.after),
-            is_named: write.is_named,
+        let Work { keys, writes, .. } = &self.work;
+        let (done, named) = (self.done[event], self.events[event].keys.len());
+        let changes = &writes.all[widen(&(self.before(event).changes_end..done.changes_end))];
+        let written = changes.iter().enumerate().filter(|(_, change)| change.is_written());
+        written.map(move |(index, change)| RowWrite {
+            index,
+            key: keys.bytes_at(keys.among_all(done.first_key as usize + index).1),
+            before: writes.values.get(change.before),
+            after: writes.values.get(change.after),
+            is_named: index < named,
         })
+    }
+
+    /// The key and slot of each row that has changed in a table where some event has a scope, by rising key.
+    /// Among them are all that no event names: those have the slots after the ones that were added.
+    pub fn changed_in_scopes(&self) -> Vec<(&[u8], Slot)> {
+        let entries = self.overlay.changed.iter();
+        let mut all =
+            Vec::from_iter(entries.map(|entry| (self.work.keys.bytes_at(entry.key), entry.slot)));
+        // The slots follow the order of the puts, which may differ between replicas.
+        all.sort_unstable();
+        all
     }
 
     /// The digest of an event's writes. A receipt has the wrapping sum of these over its batch.
@@ -331,8 +394,8 @@ impl Frame {
     }
 
     #[inline]
-    fn start_of(&self, event: usize) -> (u32, u32) {
-        event.checked_sub(1).map_or((0, 0), |before| self.ends[before])
+    fn before(&self, event: usize) -> Done {
+        event.checked_sub(1).map_or(Done::default(), |before| self.done[before])
     }
 }
 

@@ -130,13 +130,12 @@ impl<'a> Transaction<'a> {
             if indexes.peek().is_none() || !self.writes.has_changed(place) {
                 continue;
             }
-            self.writes.encode(place);
-            let before = self.stored_row(place);
-            if place >= self.reach.declared {
-                looked_up += before.map_or(0, <[u8]>::len);
-                self.check_looked_up(looked_up);
+            if place >= self.writes.named() {
+                looked_up += self.look_up(place);
+                self.reach.check_looked_up(looked_up, self.fault);
             }
-            let (key, after) = (self.declared.stored(place), self.writes.current(place, || None));
+            let (before, after) = (self.writes.before(place), self.writes.current(place));
+            let key = self.declared.stored(place);
             for entries in indexes {
                 let [old, new] = [before, after].map(|row| {
                     entries.entry(table, (key, row?)).map_err(|it| it.note_in(self.fault)).ok()?
@@ -166,7 +165,7 @@ impl<'a> Transaction<'a> {
             if let Some(at) =
                 old.as_ref().filter(|_| !is_kept).and_then(|it| self.entry_at(entries, it))
             {
-                self.writes.delete((at, self.declared.len()));
+                self.writes.delete(at);
             }
         }
         for moved @ Move { entries, place, old, new } in &moves {
@@ -175,14 +174,14 @@ impl<'a> Transaction<'a> {
                 self.check_free(at, moved).unwrap_or_else(|fault| fault.note_in(self.fault));
             }
             let key = self.declared.stored(*place);
-            self.writes.put((at, self.declared.len()), |row| IndexSchema::append_entry(key, row));
+            self.writes.put(at, |row| IndexSchema::append_entry(key, row));
         }
         self.writes.check_room(0).unwrap_or_else(|fault| fault.note_in(self.fault));
     }
 
     /// Notes a fault if the event has named some values of a local index, and changes another.
     fn check_promised_values(&mut self, moves: &[Move]) {
-        let named = self.reach.declared;
+        let named = self.writes.named();
         for entries in self.tables.iter().filter(|table| table.has_values_within_homes()) {
             let mut keys = self.declared.iter().take(named).map(|(key, _)| key);
             if !keys.any(|key| table_of(key) == entries.id() && !entries.is_scope(key)) {
@@ -211,14 +210,21 @@ impl<'a> Transaction<'a> {
     }
 
     /// Fails if another row has the unique entry at this place.
-    fn check_free(&self, at: usize, Move { entries, place, .. }: &Move) -> Result<(), Rejection> {
-        let holder = self.writes.current(at, || self.stored_row(at)).and_then(IndexSchema::key_in);
+    fn check_free(
+        &mut self,
+        at: usize,
+        Move { entries, place, .. }: &Move,
+    ) -> Result<(), Rejection> {
+        if !self.writes.has_changed(at) {
+            self.look_up(at);
+        }
+        let holder = self.writes.current(at).and_then(IndexSchema::key_in);
         let Some(holder) = holder.filter(|_| !planted!("a-unique-value-is-taken-over")) else {
             return Ok(());
         };
         let (index, key) = (entries.index().expect("it is an index"), self.declared.stored(*place));
         let table = &self.tables[usize::from(index.table().0)];
-        let row = self.writes.current(*place, || None).unwrap_or_default();
+        let row = self.writes.current(*place).unwrap_or_default();
         let [holder, own] = [holder, key].map(|it| table.key_to_text(it).unwrap_or_default());
         Err(Rejection::new(Rejection::NOT_UNIQUE).with_detail(format!(
             "index {} is unique, and the rows `{holder:.200}` and `{own:.200}` of {} would both have {}",

@@ -1,6 +1,9 @@
 //! An event's values reach its handler exactly, and an event of an older batch runs as it first did.
 
-use ledgerline_api::erased::{Declaration, Effects, EventPayload, FIELDS_MAGIC, Rules, StreamId};
+use ledgerline_api::erased::{
+    Declaration, Effects, EventHead, EventPayload, FIELDS_MAGIC, Frame, FrameSettings, Rules,
+    StreamId, Unguarded,
+};
 use ledgerline_api::{Codec, Harness, Token};
 use num_bigint::BigInt;
 use proptest::prelude::*;
@@ -51,11 +54,16 @@ fn result(rules: Rules, event: &str) -> String {
         return rejection.read().unwrap().members();
     }
     let packed = declaration.packed();
-    let [late, ahead] = [None, application.streams()[0].parse_ahead(packed)].map(|parsed| {
-        let mut effects = Effects::default();
-        effects.parsed = parsed;
-        application.apply(StreamId(0), packed, 0, &|_| None, &mut effects);
-        effects.outcome().read().unwrap().members()
+    let mut frame = Frame::new(application.into());
+    let [late, ahead] = [false, true].map(|prepares| {
+        frame.begin(FrameSettings::default());
+        let head = EventHead { stream: StreamId(0), position: 0, partition: 0, offset: 0 };
+        frame.add_event(head, packed, []).unwrap();
+        if prepares {
+            frame.prepare(&Unguarded);
+        }
+        frame.apply(1, usize::MAX, None, &Unguarded);
+        frame.outcome(0).read().unwrap().members()
     });
     assert_eq!(late, ahead);
     late

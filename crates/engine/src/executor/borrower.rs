@@ -115,9 +115,15 @@ impl Borrower {
                 let Some(forwards) = collect(&mut self.awaited, shard) else {
                     let mut rows = None;
                     if is_large {
-                        shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
-                            Run::load(slices, loans, setup)?.parse_ahead(setup).map(Product::Loaded)
-                        });
+                        shard.context.spawn_guarded(
+                            epoch,
+                            Urgency::NextEpochWaits,
+                            move |setup, guard| {
+                                Run::load(slices, loans, (setup, guard))?
+                                    .parse_ahead((setup, guard))
+                                    .map(Product::Loaded)
+                            },
+                        );
                     } else {
                         rows = Some(Rows::Lent(slices, loans));
                     }
@@ -140,7 +146,7 @@ impl Borrower {
         }
         shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
             let run = match rows {
-                Rows::Lent(slices, loans) => Run::load(slices, loans, setup)?,
+                Rows::Lent(slices, loans) => Run::load(slices, loans, (setup, guard))?,
                 Rows::Loaded(run) => run,
             };
             run.apply((forwards, requests), (setup, guard))

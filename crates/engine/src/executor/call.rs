@@ -1,6 +1,6 @@
 //! The one place where an executor calls the application.
 
-use ledgerline_api::erased::{CalendarTime, DecodedRows, Effects, Metadata, Outcome, StreamId};
+use ledgerline_api::erased::{CalendarTime, Effects, LookUps, Metadata, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
@@ -52,17 +52,17 @@ impl Caller<'_> {
         &Event { id, origin: Origin { partition, offset, .. }, packed: event }: &Event<'r>,
         (keys, is_oversized): (usize, bool),
         row: &'r dyn Fn(usize) -> Option<&'r [u8]>,
-        (decoded, attempt): (Option<DecodedRows<'r>>, Option<&'r Attempt<'r>>),
+        scoped: Option<(&'r Attempt<'r>, &dyn LookUps)>,
         effects: &mut Effects,
     ) -> Result<(), Unfinished> {
         let (application, stream) = (&self.setup.application, partition.stream);
+        let (attempt, look_ups) = scoped.unzip();
         let (calendar, metadata) = (self.calendar, &Metadata::NONE);
         let call = Call { id, partition, offset, calendar, event, metadata, keys, row, attempt };
         effects.now = calendar;
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {
-                let rows = (row, decoded, attempt.map(|it| it.look_ups));
-                application.apply_decoded(stream, event, keys, rows, effects);
+                application.apply_in_scopes(stream, (event, keys), row, look_ups, effects);
                 if !self.guard.leave() {
                     return Err(Unfinished::Held);
                 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Applied, LedgerTime, table_of};
+use ledgerline_api::erased::{Frame, LedgerTime, Slot, table_of};
 use ledgerline_protocol::batch::Planning;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
@@ -145,12 +145,12 @@ impl Redirected {
 /// A holder's answer to its lenders' requests: for each new executor, the rows of each owner.
 pub(crate) fn forward<'a>(
     (epoch, holder): (Epoch, ExecutorId),
-    (worked, applied): (&Worked, &Applied),
+    (worked, frame): (&Worked, Option<&Frame>),
     requests: impl Iterator<Item = (RangeId, &'a [u8])>,
     layout: &Layout,
 ) -> Result<Vec<Payload>, Malformed> {
     let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();
-    let (mut rows, mut encoded) = (Vec::new(), Vec::new());
+    let mut rows = Vec::new();
     for (owner, request) in requests {
         let (loan, mut request) = (worked.loan_of(owner), Reader(request));
         let time = LedgerTime(request.number()?);
@@ -163,11 +163,12 @@ pub(crate) fn forward<'a>(
                 let renewed =
                     (bits & 1 == 1).then(|| places.number().map(LedgerTime)).transpose()?;
                 let row = loan(bits >> 1)?.map_or(Lent::Withheld, |number| {
-                    let written = applied.row(number);
+                    let slot = Slot(number as u32);
+                    let written = frame.filter(|frame| frame.is_changed(slot));
                     let is_put = written.is_some() || worked.is_changed(number);
                     let is_put = is_put || planted!("forwarding-renews-a-row");
                     let deadline = if is_put { renewed } else { worked.deadline(number) };
-                    let row = written.map_or(worked.get(number), |it| it.encode(&mut encoded));
+                    let row = written.map_or(worked.get(number), |frame| frame.value(slot));
                     match row.zip(deadline) {
                         Some((row, deadline)) if deadline > time => Lent::Expiring(row, deadline),
                         Some(_) => Lent::Row(None),

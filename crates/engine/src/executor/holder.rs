@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_api::erased::Applied;
+use ledgerline_api::erased::Frame;
 use ledgerline_protocol::{Epoch, ExecutorId, Malformed, Name, Payload, RangeId, Spillable, Step};
 
 use crate::exchange::Gather;
@@ -34,7 +34,7 @@ impl Requests {
     pub fn answer(
         &self,
         sender: (Epoch, ExecutorId),
-        rows: (&Worked, &Applied),
+        rows: (&Worked, Option<&Frame>),
         setup: &Setup,
     ) -> Result<Option<Vec<Payload>>, Malformed> {
         let Some((owners, requests)) = self.0.get() else { return Ok(None) };
@@ -73,7 +73,7 @@ impl Holder {
     pub fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
         self.collect_requests(shard);
         let Some(worked) = &self.worked else { return Ok(false) };
-        let (sender, rows) = ((epoch, self.executor), (worked, &Applied::default()));
+        let (sender, rows) = ((epoch, self.executor), (worked, None));
         let Some(forwards) = self.requests.answer(sender, rows, &shard.context.setup)? else {
             return Ok(false);
         };

@@ -3,19 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{ParsedEvent, StreamSchema};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{ExecutorId, Limits, RangeId};
 
-use crate::Setup;
-use crate::executor::run_loop::Stretch;
 use crate::executor::scoped::Scoped;
 use crate::executor::worked::{NOT_LENT, Worked};
-use crate::guard::Origin;
 use crate::owner::lending::Lent;
 use crate::planner::plan::Use;
-use crate::transaction::Transaction;
 
 const NOT_FORWARDED: Malformed = Malformed("a row was redirected and not forwarded");
 
@@ -93,8 +88,9 @@ impl Loaded {
         Ok(Loaded { rows, uses: numbers, lent_bytes, has_withheld_rows, scoped: None, awaited })
     }
 
-    /// Fills in the rows that were redirected.
-    pub fn receive(&mut self, forwards: &Forwards) -> Result<(), Malformed> {
+    /// Fills in the rows that were redirected, and returns their numbers.
+    pub fn receive(&mut self, forwards: &Forwards) -> Result<Vec<usize>, Malformed> {
+        let forwarded = self.awaited.iter().flat_map(|awaited| &awaited.rows).copied().collect();
         self.lent_bytes += forwards.values().map(|body| body.len()).sum::<usize>();
         for Awaited { owner, holder, rows } in std::mem::take(&mut self.awaited) {
             let mut sections = Reader(forwards.get(&holder).ok_or(NOT_FORWARDED)?);
@@ -112,31 +108,8 @@ impl Loaded {
             }
         }
         forwards.values().for_each(Opened::check_again);
-        Ok(())
+        Ok(forwarded)
     }
-}
-
-/// For each of the first few MiB of events, the parsed event if its stream allows that. The calls need
-/// no guard, as each has returned once, with less stack.
-pub(crate) fn parse_ahead(
-    stretches: &[Stretch],
-    Setup { application, layout, .. }: &Setup,
-) -> Result<Vec<Option<ParsedEvent>>, Malformed> {
-    let (mut events, mut bytes) = (Vec::new(), 0);
-    let is_wanted = application.streams().iter().any(StreamSchema::parses_ahead);
-    for stretch in stretches.iter().filter(|_| is_wanted) {
-        let mut transactions = Reader(&stretch.transactions);
-        while !transactions.is_empty() && bytes < layout.limits.slice_bytes {
-            if let Transaction::Event(stream, parcel) = Transaction::read(&mut transactions)? {
-                let mut packed = Reader(parcel);
-                Origin::read(stream, &mut packed)?;
-                let stream = application.streams().get(usize::from(stream.0));
-                events.push(stream.and_then(|stream| stream.parse_ahead(packed.0)));
-                bytes += parcel.len();
-            }
-        }
-    }
-    Ok(events)
 }
 
 /// Takes the next transaction's rows off the front of [`Loaded::uses`].

@@ -4,8 +4,8 @@
 //! and the next epoch waits only for the second:
 //!
 //! 1. `loading` finds each transaction's rows among the loans.
-//! 2. The events are applied `ahead`, on decoded rows. A `holder` then does the `forwarding`.
-//! 3. The `run_loop` encodes and commits what they did, and answers reads. It also applies whatever
+//! 2. The events are applied `ahead`, in a frame. A `holder` then does the `forwarding`.
+//! 3. The `run_loop` hashes and commits what they did, and answers reads. It also applies whatever
 //!    was too large for the second step, in `slices`.
 //!
 //! A slice whose events look rows up is `scoped`. It skips the second step, and may pause in the third.

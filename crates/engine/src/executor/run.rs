@@ -1,6 +1,5 @@
 //! One slice's way through its three [steps](crate::executor), and the jobs that they make.
 
-use ledgerline_api::erased::ParsedEvent;
 use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{ExecutorId, RangeId};
@@ -8,7 +7,7 @@ use ledgerline_protocol::{ExecutorId, RangeId};
 use crate::Setup;
 use crate::executor::ahead::Ahead;
 use crate::executor::holder::Requests;
-use crate::executor::loading::{Forwards, Loaded, parse_ahead};
+use crate::executor::loading::{Forwards, Loaded};
 use crate::executor::slices::Slices;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
@@ -17,7 +16,6 @@ use crate::jobs::Product;
 pub(crate) struct Run {
     slices: Box<Slices>,
     loaded: Loaded,
-    parsed: Vec<Option<ParsedEvent>>,
     ahead: Ahead,
 }
 
@@ -25,19 +23,23 @@ impl Run {
     pub fn load(
         mut slices: Box<Slices>,
         loans: Vec<(RangeId, Opened)>,
-        setup: &Setup,
+        (setup, guard): (&Setup, &dyn Guard),
     ) -> Result<Box<Run>, Malformed> {
         let loaded = slices.load(&loans, setup)?;
         loans.iter().for_each(|(_, loan)| loan.check_again());
-        Ok(Box::new(Run { slices, loaded, parsed: Vec::new(), ahead: Ahead::default() }))
+        let ahead = match slices.number {
+            0 => Ahead::load(slices.caller(setup, guard), slices.next_stretches(), &loaded)?,
+            _ => Ahead::default(),
+        };
+        Ok(Box::new(Run { slices, loaded, ahead }))
     }
 
     /// Uses the time until the forwarded rows come.
-    pub fn parse_ahead(mut self: Box<Self>, setup: &Setup) -> Result<Box<Run>, Malformed> {
-        if self.loaded.scoped.is_none() {
-            self.parsed = parse_ahead(self.slices.next_stretches(), setup)?;
-        }
-        Ok(self)
+    pub fn parse_ahead(
+        mut self: Box<Self>,
+        (setup, guard): (&Setup, &dyn Guard),
+    ) -> Result<Box<Run>, Unfinished> {
+        self.ahead.prepare(self.slices.caller(setup, guard)).map(|()| self)
     }
 
     pub fn executor(&self) -> ExecutorId {
@@ -51,14 +53,11 @@ impl Run {
         (forwards, requests): (Forwards, Requests),
         (setup, guard): (&Setup, &dyn Guard),
     ) -> Result<Product, Unfinished> {
-        self.loaded.receive(&forwards)?;
+        let forwarded = self.loaded.receive(&forwards)?;
         drop(forwards);
         let (caller, stretches) = (self.slices.caller(setup, guard), self.slices.next_stretches());
-        if self.slices.number == 0 {
-            self.ahead =
-                Ahead::run(caller, (stretches, std::mem::take(&mut self.parsed)), &self.loaded)?;
-        }
-        let (holder, rows) = (self.executor(), (&self.loaded.rows, &self.ahead.applied));
+        self.ahead.run(caller, &self.loaded, &forwarded)?;
+        let (holder, rows) = (self.executor(), (&self.loaded.rows, self.ahead.frame.as_deref()));
         if (self.ahead.can_forward || planted!("rows-leave-before-the-last-event"))
             && let Some(forwards) = requests.answer((caller.epoch.next(), holder), rows, setup)?
         {

@@ -1,23 +1,23 @@
 //! Committing an executor's transactions: one after another, in memory, on rows as they are stored.
 //!
 //! Nearly always the events have been applied [ahead](crate::executor::ahead), and only what they did
-//! is encoded here. Any others are applied now. The loop stops early at a transaction whose rows were
+//! is taken over here. Any others are applied now. The loop stops early at a transaction whose rows were
 //! withheld, or once it has produced a slice's worth of rows and outcomes.
 //! [`slices`](crate::executor::slices) then goes on from there. It also stops at an event that
 //! [misses](crate::executor::scoped) a row, and resumes with that one.
 
-use ledgerline_api::erased::Effects;
+use ledgerline_api::erased::{Effects, RowWrite};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::spilled::Opened;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::executor::ahead::Ahead;
 use crate::executor::call::{Caller, Event};
 use crate::executor::loading::{Loaded, next_rows};
 use crate::executor::scoped::Scoped;
 use crate::executor::worked::Worked;
+use crate::frames;
 use crate::guard::Unfinished;
 use crate::outputs::capture::Capture;
 use crate::transaction::{Transaction, put_read_outcome};
@@ -106,13 +106,13 @@ impl<'a> Executor<'a> {
                 Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
                 Transaction::Event(stream, parcel) if has_rows => {
                     let event = self.caller.read((stretch.lane, stream), parcel)?;
-                    if !self.ahead.take(&event, &mut self.effects) {
+                    if !self.commit_ahead(&mut ran) {
                         self.apply(&event)?;
                         if self.has_missed {
                             break;
                         }
+                        self.commit(&event, &mut ran);
                     }
-                    self.commit(&event, &mut ran);
                     ran.weight += self.bytes(&ran) - before;
                 }
                 Transaction::Read(_) | Transaction::Event(..) => break,
@@ -205,7 +205,19 @@ impl<'a> Executor<'a> {
             return counts.map(|counts| self.has_missed = !counts);
         }
         let row = |key: usize| rows.get(declared[key] as usize);
-        caller.apply(event, (declared.len(), is_oversized), &row, (None, None), effects)
+        caller.apply(event, (declared.len(), is_oversized), &row, None, effects)
+    }
+
+    /// Commits what the next event did, and says so, if it has run ahead.
+    #[inline]
+    fn commit_ahead(&mut self, ran: &mut Ran) -> bool {
+        let Some((frame, event)) = self.ahead.take() else { return false };
+        let digest = frames::finish(frame, self.caller.setup, event, &mut ran.outcomes);
+        ran.writes = ran.writes.wrapping_add(digest);
+        for write in frame.writes(event) {
+            self.rows.set(self.declared[write.index] as usize, write.after);
+        }
+        true
     }
 
     #[inline]
@@ -214,14 +226,10 @@ impl<'a> Executor<'a> {
         let declared = scoped.as_mut().map_or(*named, |it| it.prepare_commit(named, effects, rows));
         capture.note(caller.setup, effects, |key| rows.get(declared[key] as usize));
         for (key, value) in effects.writes() {
-            // Whether the old value of a row that the event has not named is known depends on the plan.
-            if key >= named.len() || rows.get(declared[key] as usize) != value {
-                let seed = event.id.position << 1 | u64::from(value.is_some());
-                let of_value = xxh3_64_with_seed(value.unwrap_or_default(), seed);
-                let of_key = xxh3_64_with_seed(effects.key(key), of_value);
-                let digest = u128::from(of_key) << 64 | u128::from(of_value);
-                ran.writes = ran.writes.wrapping_add(digest);
-            }
+            let (before, is_named) = (rows.get(declared[key] as usize), key < named.len());
+            let write =
+                RowWrite { index: key, key: effects.key(key), before, after: value, is_named };
+            ran.writes = ran.writes.wrapping_add(write.digest(event.id.position));
             rows.set(declared[key] as usize, value);
         }
         capture.put_outcome(effects.outcome().0, &mut ran.outcomes);

@@ -6,7 +6,7 @@ use std::fmt;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::{
-    CalendarTime, Declaration, Effects, EventPayload, Metadata, Rows, StreamId,
+    CalendarTime, Declaration, Effects, EventPayload, Metadata, StreamId,
 };
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
@@ -222,8 +222,8 @@ impl Exhibit {
                 let mut effects = Effects::default();
                 effects.now = self.calendar;
                 let at_hand = BTreeMap::from_iter(self.rows_at_hand.iter().cloned());
-                let given: Rows = (&row, None, Some(&at_hand));
-                application.apply_decoded(*stream, event, rows.len(), given, &mut effects);
+                let event = (&event[..], rows.len());
+                application.apply_in_scopes(*stream, event, &row, Some(&at_hand), &mut effects);
             }
         }
     }

@@ -35,7 +35,8 @@ pub(super) fn write<T: Record>(
     columns::write(value, target, &mut |cell| values.push(cell.into()))?;
     stored::append(value, &mut bytes).map_err(RowError::new)?;
     let again = columns::read::<T>(columns, &mut values.iter().map(OwnedCell::cell));
-    if again.is_ok_and(|again| stored::equals(&again, &bytes)) {
+    bytes.extend([0; stored::PADDING_BYTES]);
+    if again.is_ok_and(|again| stored::equals(&again, stored::Padded(&bytes))) {
         return Ok(());
     }
     Err(RowError::new(format!(

@@ -133,12 +133,6 @@ impl TableSchema {
         self.name_hash
     }
 
-    /// Whether any of these tables is an index.
-    #[inline]
-    pub(crate) fn any_index(tables: &[TableSchema]) -> bool {
-        tables.iter().any(|table| !table.indexes.is_empty())
-    }
-
     /// All columns, those of the key first.
     pub fn columns(&self) -> &[Column] {
         &self.columns
@@ -326,7 +320,7 @@ impl TableSchema {
             Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
         };
         stored::append(key, out).map_err(|error| unstorable(&error))?;
-        let readable = stored::check_readable::<K>(&out[start + KEY_PREFIX_BYTES..]);
+        let readable = stored::check_appended::<K>(out, start + KEY_PREFIX_BYTES);
         let of_parent = match &self.order {
             Some(order) if readable.is_ok() => {
                 let placement = order.recode(out, start + KEY_PREFIX_BYTES);

@@ -123,13 +123,13 @@ impl Scoped {
         let view = View { setup: caller.setup, scoped: self, rows, has_missed: Cell::new(false) };
         let rows_at_hand = &|| view.copy_for(event);
         let (round, is_scout) = (self.round, self.scouts.are_running);
-        let attempt = Attempt { round, is_scout, look_ups: &view, rows_at_hand };
+        let attempt = Attempt { round, is_scout, rows_at_hand };
         let row = |key: usize| rows.get(declared[key] as usize);
         caller.apply(
             event,
             (declared.len(), is_oversized),
             &row,
-            (None, Some(&attempt)),
+            Some((&attempt, &view)),
             effects,
         )?;
         // A change feed also needs the row that a write replaces.

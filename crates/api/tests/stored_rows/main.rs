@@ -1,11 +1,14 @@
-//! An event on decoded rows does exactly what it does on stored ones, whatever its types' serde code.
+//! An event stores just the rows that postcard would, in a frame or alone, whatever its types' serde code.
 
 use std::fmt::Debug;
 use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use ledgerline_api::erased::{
-    Applied, Declaration, DecodedRows, Effects, EventPayload, StreamId, Written,
+    Declaration, Effects, EventHead, EventPayload, Frame, FrameSettings, MAX_ROW_BYTES, Progress,
+    StreamId, TableId, Unguarded,
 };
 use ledgerline_api::{Application, Event, Keys, Record, Rejection, Table, Timers, Transaction};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -53,41 +56,80 @@ impl<R: Sample> Event for Replace<R> {
     }
 }
 
-/// How many events left their row decoded, and how many the engine rejected.
+/// How many events put their row, and how many the engine rejected.
 #[derive(Debug, Default)]
 struct Tally {
-    decoded: u32,
+    put: u32,
     failed: u32,
 }
 
-/// Runs the same events both ways, and fails if they differ. Every third event uses the type `Other`.
+/// Takes the bytes that postcard writes off the front of those that it expects.
+struct Compare<'a>(&'a [u8]);
+
+impl postcard::ser_flavors::Flavor for Compare<'_> {
+    type Output = bool;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.strip_prefix(bytes).ok_or(postcard::Error::SerializeBufferFull)?;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<bool> {
+        Ok(self.0.is_empty())
+    }
+}
+
+/// The bytes that postcard makes of a row, if it reads them back as they are.
+fn by_postcard<R: Sample>(number: u64) -> Option<Vec<u8>> {
+    let store = || {
+        let bytes = postcard::to_stdvec(&R::new(number)).ok()?;
+        let (again, rest) = postcard::take_from_bytes::<R>(&bytes).ok()?;
+        let is_same =
+            rest.is_empty() && postcard::serialize_with_flavor(&again, Compare(&bytes)).ok()?;
+        (is_same && bytes.len() <= MAX_ROW_BYTES).then_some(bytes)
+    };
+    catch_unwind(AssertUnwindSafe(store)).ok().flatten()
+}
+
+/// Runs the same events alone and in one frame, and fails if those differ from each other or from
+/// postcard. Every third event uses the type `Other`.
 fn compare_on<R: Sample, Other: Sample>(events: impl Iterator<Item = (u64, u64)>) -> Tally {
     let builder = Application::builder("twins", 1).table(table::<R>());
     let builder = builder.stream::<Replace<R>>("a", 1).stream::<Replace<Other>>("b", 1);
-    let application = builder.build().unwrap();
-    let (mut stored, mut applied, mut tally) = (None, Applied::new(1, 0, 0), Tally::default());
-    let (mut declaration, mut expected, mut found) = <(Declaration, Effects, Effects)>::default();
+    let application = Arc::new(builder.build().unwrap());
+    let (mut stored, mut frame, mut tally) =
+        (None, Frame::new(application.clone()), Tally::default());
+    let (mut declaration, mut alone) = <(Declaration, Effects)>::default();
+    frame.begin(FrameSettings { transaction_bytes: usize::MAX, ..FrameSettings::default() });
+    let slot = frame.add_row(TableId(0), None);
     for (index, (number, times)) in events.enumerate() {
         let event = format!(r#"{{"number":{number},"times":{times}}}"#);
         let stream = StreamId(index as u16 % 3 / 2);
         application.declare(stream, EventPayload::Value(event.as_bytes()), &mut declaration);
         let (packed, row) = (declaration.packed(), |_| Option::<Vec<u8>>::as_deref(&stored));
-        application.apply(stream, packed, 1, &row, &mut expected);
-        let decoded = DecodedRows(&applied, &[0]);
-        application.apply_decoded(stream, packed, 1, (&row, Some(decoded), None), &mut found);
-        assert_eq!(found.stored_bytes(), expected.stored_bytes(), "{event}");
-        applied.push(&found, &[0]);
-        assert!(applied.pop(packed, &mut found));
-        assert_eq!(found.outcome().read(), expected.outcome().read(), "{event}");
-        assert!(found.writes().eq(expected.writes()), "{event}");
+        application.apply(stream, packed, 1, &row, &mut alone);
+        let head = EventHead { stream, position: 0, partition: 0, offset: 0 };
+        frame.add_event(head, packed, [slot]).unwrap();
+        assert_eq!(frame.apply(usize::MAX, usize::MAX, None, &Unguarded), Progress::Done);
+        assert_eq!(frame.outcome(index), alone.outcome(), "{event}");
+        assert!(frame.writes(index).map(|write| (write.index, write.after)).eq(alone.writes()));
+        alone.writes().for_each(|(_, row)| stored = row.map(<[u8]>::to_vec));
+        assert_eq!(frame.row(slot), stored.as_deref());
 
-        expected.writes().for_each(|(_, row)| stored = row.map(<[u8]>::to_vec));
-        let room = &mut Vec::new();
-        assert_eq!(applied.row(0).and_then(|row| row.encode(room)), stored.as_deref());
-        tally.decoded += u32::from(matches!(applied.row(0), Some(Written::Decoded(_))));
-        let result = expected.outcome().read().unwrap().members();
+        let result = alone.outcome().read().unwrap().members();
         let faults = [Rejection::ENCODING_FAILED, Rejection::TOO_LARGE, Rejection::PANICKED];
         tally.failed += u32::from(faults.iter().any(|reason| result.contains(reason)));
+        let put = alone.writes().find_map(|(_, row)| row);
+        tally.put += u32::from(put.is_some());
+        // Postcard does not mind these.
+        let is_refused = ["aborted", "skip_serializing_if", "all that the event has put"];
+        if stream.0 == 0 && times > 0 && !is_refused.iter().any(|cause| result.contains(cause)) {
+            assert_eq!(put, by_postcard::<R>(number).as_deref(), "{event}");
+        }
     }
     tally
 }
@@ -120,7 +162,7 @@ macro_rules! row {
 mod awkward;
 
 #[test]
-fn every_kind_of_column_stays_decoded() {
+fn every_kind_of_column_is_stored() {
     #[derive(Debug, Serialize, Deserialize)]
     enum Side {
         Buy,
@@ -138,14 +180,14 @@ fn every_kind_of_column_stays_decoded() {
         note: Option<String> = (n & 4 == 0).then(|| "é".repeat(n as usize % 200)),
     }
     let tally = compare::<Plain>();
-    assert!(tally.decoded > 400 && tally.failed == 0, "{tally:?}");
+    assert!(tally.put > 400 && tally.failed == 0, "{tally:?}");
 }
 
 #[test]
 fn a_skipped_field_resets_at_each_read_and_need_not_be_send() {
     row! { Cached |n| value: u64 = n, #[serde(skip)] _cache: Rc<u64> = Rc::new(n), }
     let tally = compare::<Cached>();
-    assert!(tally.decoded > 400 && tally.failed == 0, "{tally:?}");
+    assert!(tally.put > 400 && tally.failed == 0, "{tally:?}");
 }
 
 #[test]
@@ -165,12 +207,12 @@ fn a_row_that_cannot_be_stored_rejects_its_event_at_once() {
     }
     row! { Long |n| text: String = "x".repeat(n as usize % 5 * 16_384), }
     for tally in [compare::<Picky>(), compare::<Sparse>(), compare::<Long>()] {
-        assert!(tally.decoded > 50 && tally.failed > 50, "{tally:?}");
+        assert!(tally.put > 50 && tally.failed > 50, "{tally:?}");
     }
 }
 
 #[test]
-fn a_type_that_reads_other_values_than_it_writes_is_encoded_as_it_is_put() {
+fn a_type_that_reads_other_values_than_it_writes_is_stored_if_the_bytes_are_the_same() {
     fn narrow<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_u32(*number as u32)
     }
@@ -183,27 +225,27 @@ fn a_type_that_reads_other_values_than_it_writes_is_encoded_as_it_is_put() {
         #[serde(serialize_with = "narrow", deserialize_with = "lenient")] value: u64 = n % 3,
     }
     for tally in [compare::<Narrow>(), compare::<Lenient>()] {
-        assert!(tally.decoded == 0 && tally.failed == 0, "{tally:?}");
+        assert!(tally.put > 400 && tally.failed == 0, "{tally:?}");
     }
 }
 
 #[test]
-fn an_older_handler_reads_and_keeps_the_columns_of_a_decoded_row() {
+fn an_older_handler_reads_and_keeps_the_columns_of_a_newer_row() {
     row! { Older |n| value: u64 = n, }
     row! { Newer |n| value: u64 = n, #[serde(default)] note: String = n.to_string(), }
     let tally = compare_on::<Newer, Older>(events());
-    assert!(tally.decoded > 200 && tally.failed == 0, "{tally:?}");
+    assert!(tally.put > 200 && tally.failed == 0, "{tally:?}");
 }
 
 #[test]
-fn decoded_rows_count_toward_all_that_an_event_may_put() {
+fn replaced_rows_count_toward_all_that_an_event_may_put() {
     row! { Text |n| text: String = "x".repeat(n as usize), }
     // Each row is stored in 16 KiB, so 4,096 of them are just within the limit.
     assert_eq!(compare_on::<Text, Text>([(16_382, 4096), (16_382, 4097)].into_iter()).failed, 1);
 }
 
 #[test]
-fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
+fn a_timer_counts_toward_that_too() {
     const TIMERS: Timers<Fill> = Timers::of("fills");
     row! { Text |n| text: String = "x".repeat(n as usize), }
     #[derive(Serialize, Deserialize)]
@@ -217,7 +259,7 @@ fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
         }
 
         fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
-            // The first row stays decoded, and together they just reach the limit.
+            // Together they just reach the limit.
             transaction.put(table(), &1, &Text::new(16_382));
             (1..4096).for_each(|_| transaction.put(table(), &0, &Text::new(16_382)));
             transaction.set_timer(TIMERS, "again", "2030-01-01T00:00:00Z".parse().unwrap(), self);
@@ -227,11 +269,8 @@ fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
 
     let builder = Application::builder("fills", 1).table(table::<Text>());
     let application = builder.stream::<Fill>("fills", 1).timers(TIMERS).build().unwrap();
-    let (mut declaration, mut effects, applied) = <(Declaration, Effects, Applied)>::default();
+    let (mut declaration, mut effects) = <(Declaration, Effects)>::default();
     application.declare(StreamId(0), EventPayload::Value(b"{}"), &mut declaration);
-    for decoded in [None, Some(DecodedRows(&applied, &[0, 1, 2]))] {
-        let packed = declaration.packed();
-        application.apply_decoded(StreamId(0), packed, 3, (&|_| None, decoded, None), &mut effects);
-        assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
-    }
+    application.apply(StreamId(0), declaration.packed(), 3, &|_| None, &mut effects);
+    assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
 }

@@ -19,7 +19,7 @@ fn choice(number: u64, index: u64) -> u64 {
     xxh3_64_with_seed(&number.to_le_bytes(), index)
 }
 
-/// Text of a length at which one of the two forms changes its mind.
+/// Text of a length at which its stored form grows, or is refused.
 fn text(number: u64) -> String {
     let edge = [3, 3, 3, 3, 3, 3, 3, 3, 128, 16_384, 32_768, 65_536][number as usize % 12];
     "\0é".to_owned() + &"x".repeat(edge - number as usize / 12 % 4)
@@ -193,14 +193,14 @@ row! { Derived |n|
 row! { Earlier |n| #[serde(default)] note: Option<String> = Some(text(n)), }
 
 #[test]
-fn these_types_take_the_fast_path_the_slow_one_and_fail() {
+fn these_types_are_both_stored_and_refused() {
     for tally in [compare::<Untamed>(), compare::<Derived>()] {
-        assert!((50..500).contains(&tally.decoded) && tally.failed > 30, "{tally:?}");
+        assert!((50..500).contains(&tally.put) && tally.failed > 30, "{tally:?}");
     }
 }
 
 #[test]
-fn a_flattened_field_or_a_float_takes_neither_path() {
+fn a_flattened_field_or_a_float_is_refused_at_once() {
     fn is_refused<R: Sample>() -> bool {
         let builder = Application::builder("twins", 1).table(table::<R>());
         builder.stream::<Replace<R>>("a", 1).build().is_err()
@@ -214,7 +214,7 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
-    fn any_events_come_to_the_same_on_decoded_rows(
+    fn any_events_store_what_postcard_would(
         events in prop::collection::vec((any::<u64>(), 0..4_u64), 1..40),
     ) {
         compare_on::<Untamed, Untamed>(events.iter().copied());

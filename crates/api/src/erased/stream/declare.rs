@@ -1,0 +1,226 @@
+//! Declaring one event: its id, its keys and its packed form.
+
+use std::fmt::{Display, Write};
+
+use super::StreamSchema;
+use crate::erased::likeness::Likeness;
+use crate::erased::once::{self, Undeclarable};
+use crate::erased::timers::{Firing, Serial, Trigger};
+use crate::erased::{
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    TableSchema, table_of,
+};
+use crate::key_set::{Access, KeySet};
+use crate::packed::PackedKeys;
+use crate::rules::Rules;
+use crate::{Keys, Rejection, SourceRecord, outcome, panics};
+
+/// How an event declares its id's outcome.
+const RUNNABLE: Access = Access { reads: true, writes: true };
+/// Likewise, if declaring it has failed. Its rejection is then packed in its place, and counts only
+/// if its id is new.
+pub(super) const REJECTED: Access = Access { reads: false, writes: true };
+/// How an event declares the timer that has fired it.
+const FIRED: Access = Access { reads: false, writes: true };
+
+/// What a sequencer learns from an event.
+#[derive(Default)]
+pub struct Declaration {
+    /// The place of the event that is declared next. The caller sets it.
+    pub serial: Serial,
+    /// Whether it is in a batch of a version before 6. If it cannot be declared, its id then keeps
+    /// the digest of its rejection and not its own, as that batch's receipt expects.
+    pub digests_rejections: bool,
+    /// The rules that its batch names. The caller sets them, and the packed event takes them along.
+    pub rules: Rules,
+    keys: KeySet,
+    packed: Vec<u8>,
+    id: String,
+    has_id: bool,
+    rejection: Vec<u8>,
+    likeness: Vec<u8>,
+    is_deferred: bool,
+}
+
+impl Declaration {
+    /// The distinct stored keys by table, each with whether it may be written. Their order does
+    /// not depend on that in which they were declared.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = (&[u8], bool)> {
+        self.keys.iter().map(|(key, access)| (key, access.writes))
+    }
+
+    /// The event as its executor needs it: its [keys](super::PackedKeys), and then what its codec packed.
+    pub fn packed(&self) -> &[u8] {
+        &self.packed
+    }
+
+    /// The result's `id` and Kafka key. It is any text, so it needs escaping to go into JSON.
+    pub fn id(&self) -> Option<&str> {
+        self.has_id.then_some(&self.id)
+    }
+
+    /// The outcome of an event that is rejected already. It has no keys, and must not be applied.
+    pub fn rejection(&self) -> Option<OutcomeFrame<'_>> {
+        (!self.rejection.is_empty()).then_some(OutcomeFrame(&self.rejection))
+    }
+
+    /// The outcome that the event gets if its id is new, when it has one but cannot be declared.
+    pub(crate) fn deferred_rejection(&self) -> Option<OutcomeFrame<'_>> {
+        let event = self.is_deferred.then(|| PackedKeys(&self.packed).into_event())??;
+        Some(OutcomeFrame(Undeclarable::read(event).rejection))
+    }
+
+    /// Becomes that of a timer's event which the engine rejects without calling the application. It
+    /// must still be applied, to delete the timer.
+    pub fn reject_firing(&mut self, firing: Firing, rejection: Outcome) {
+        (self.has_id, self.rejection) = (false, rejection.to_frame());
+        self.defer_rejection((None, Some(firing)), None);
+    }
+
+    /// Packs the rejection in the event's place, if there is an id to remember or a timer to delete.
+    fn defer_rejection(
+        &mut self,
+        (outcomes, firing): (Option<Outcomes>, Option<Firing>),
+        digest: Option<u64>,
+    ) {
+        self.packed.clear();
+        // An id that makes no key is not remembered.
+        _ = self.begin_keys((outcomes, firing), REJECTED);
+        if self.keys.len() > 0 {
+            self.keys.sort();
+            self.pack_keys(firing, true, None);
+            Undeclarable { digest, rejection: &self.rejection }.write(&mut self.packed);
+            self.rejection.clear();
+            self.is_deferred = true;
+        }
+    }
+
+    /// Puts the event's likeness behind its packed keys. `repacked` is the event, if a rejection has its place.
+    fn add_likeness(&mut self, value: &[u8], repacked: Option<&[u8]>, key: Option<&[u8]>) {
+        let mut rest = PackedKeys(&self.packed);
+        rest.take_likeness();
+        let place = self.packed.len() - rest.0.len();
+        let event = repacked.or(rest.into_event()).unwrap_or(value);
+        self.likeness.clear();
+        Likeness::write(value, event, key, &mut self.likeness);
+        self.packed.splice(place..place, self.likeness.iter().copied());
+    }
+
+    #[inline]
+    fn pack_keys(&mut self, firing: Option<Firing>, is_rejected: bool, seen: Option<Metadata>) {
+        let trigger = firing.map(|firing| {
+            let index = self.keys.iter().position(|(key, _)| key == firing.key);
+            let index = index.expect("a firing's keys begin with its timer");
+            Trigger { index, digest: firing.digest(), is_rejected }
+        });
+        self.keys.pack(trigger, seen, self.rules, &mut self.packed);
+    }
+
+    /// Leaves only the key of the timer that has fired, if any, and that of the id's outcome, if
+    /// there is an id and the stream keeps those.
+    #[inline]
+    fn begin_keys(
+        &mut self,
+        (outcomes, firing): (Option<Outcomes>, Option<Firing>),
+        access: Access,
+    ) -> Result<(), Rejection> {
+        self.keys.clear();
+        if let Some(Firing { key, .. }) = firing {
+            self.keys.push(table_of(key), FIRED, |bytes| {
+                bytes.extend_from_slice(key);
+                Ok(())
+            })?;
+        }
+        let Some(outcomes) = outcomes.filter(|_| self.has_id) else { return Ok(()) };
+        self.keys.push(outcomes.0, access, |key| outcomes.append_key(&self.id, key))
+    }
+}
+
+/// Takes what a stream's [logic](super::StreamLogic) has found in one event.
+pub struct Declaring<'a, 'r> {
+    tables: &'a [TableSchema],
+    stream: &'a StreamSchema,
+    record: &'a SourceRecord<'r>,
+    firing: Option<Firing<'a>>,
+    out: &'a mut Declaration,
+}
+
+impl Declaring<'_, '_> {
+    /// Gives the event its id, the keys that `declare` names, and the form that `pack` appends.
+    #[inline]
+    pub fn finish(
+        self,
+        id: Option<impl Display>,
+        declare: impl FnOnce(&mut Keys),
+        pack: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), Rejection> {
+        let Declaring { tables, stream, record, firing, out } = self;
+        if let Some(id) = id {
+            out.id.clear();
+            write!(out.id, "{id}")
+                .map_err(|_| Rejection::encoding_failed("the id can't be shown"))?;
+            if out.id.len() > MAX_ID_BYTES {
+                return Err(Rejection::too_large("the id", out.id.len() as u64, MAX_ID_BYTES));
+            }
+            out.has_id = true;
+        }
+        out.begin_keys((stream.outcomes, firing), RUNNABLE)?;
+        Keys::collect((tables, stream.has_indexes), (declare, out.serial), &mut out.keys)?;
+        out.pack_keys(firing, false, record.seen());
+        let start = out.packed.len();
+        pack(&mut out.packed);
+        let bytes = out.packed.len() - start;
+        if bytes > MAX_EVENT_BYTES {
+            return Err(Rejection::too_large("the packed event", bytes as u64, MAX_EVENT_BYTES));
+        }
+        Ok(())
+    }
+}
+
+impl StreamSchema {
+    pub(crate) fn declare(
+        &self,
+        tables: &[TableSchema],
+        (record, event): (&SourceRecord, EventPayload),
+        out: &mut Declaration,
+    ) {
+        out.packed.clear();
+        (out.has_id, out.is_deferred) = (false, false);
+        out.rejection.clear();
+        let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
+        let firing = event.firing();
+        let event = firing.map_or(event, |it| EventPayload::Value(it.event));
+        let declared = match event {
+            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
+                let declaring = Declaring { tables, stream: self, record, firing, out };
+                self.logic.declare(record, value, declaring)
+            })
+            .flatten(),
+            EventPayload::Value(value) => Err(too_large(value.len() as u64)),
+            EventPayload::Oversized { bytes } => Err(too_large(bytes)),
+            EventPayload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
+                .with_detail("the record cannot be decoded from its Kafka batch")),
+            EventPayload::Null | EventPayload::Firing(_) => {
+                Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
+            }
+        };
+        let mut repacked = None;
+        if let Err(rejection) = declared {
+            outcome::write_rejected(&rejection, &mut out.rejection);
+            let value = event.value().filter(|_| out.has_id && !out.digests_rejections);
+            repacked = self.outcomes.and(value).map(|value| self.repack(record, value));
+            out.defer_rejection((self.outcomes, firing), repacked.as_deref().map(once::digest));
+        }
+        let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
+        if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
+            out.add_likeness(value, repacked.as_deref(), record.key_unseen());
+        }
+    }
+
+    /// Packs an event that parses but cannot be declared. If it was packing that failed, its bytes serve.
+    #[cold]
+    fn repack(&self, record: &SourceRecord, value: &[u8]) -> Vec<u8> {
+        let packed = panics::contain(|| self.logic.pack(record, value)).flatten();
+        packed.unwrap_or_else(|_| value.to_vec())
+    }
+}

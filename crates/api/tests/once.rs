@@ -204,8 +204,8 @@ fn an_event_with_very_many_members_or_the_largest_result_is_still_told_from_anot
     let longest = "x".repeat(MAX_RESULT_BYTES - r#""status":"applied","output":"""#.len());
     for members in [unread, format!(r#""says":"{longest}","#)] {
         let first = format!(r#"{{{members}"id":"a","amount":1}}"#);
-        assert_eq!(verdict(&first, &format!(r#"{{"amount":1, {members}"id":"a"}}"#)), "same");
-        assert_eq!(verdict(&first, &format!(r#"{{{members}"id":"a","amount":2}}"#)), "reused");
+        assert_eq!(verdict(&first, format!(r#"{{"amount":1, {members}"id":"a"}}"#)), "same");
+        assert_eq!(verdict(&first, format!(r#"{{{members}"id":"a","amount":2}}"#)), "reused");
     }
 }
 

@@ -34,8 +34,8 @@ struct Note {
     text: String,
 }
 
-/// Stores a number as usual, but one in three by another of serde's methods than reads it. Its row
-/// then has no decoded form, so that one row takes both of an executor's paths in turn.
+/// Stores a number as usual, but one in three by another of serde's methods than reads it. The
+/// bytes are the same, so its row must be stored all the same.
 pub fn in_either_form<N, S>(number: &N, serializer: S) -> Result<S::Ok, S::Error>
 where
     N: Copy + Into<u128> + Serialize,

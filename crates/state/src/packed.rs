@@ -116,8 +116,8 @@ impl Records {
     }
 
     /// The records as a slot of a resident table. Their keys must all differ.
-    pub fn to_slot(&self, slot: u16) -> SlotRows {
-        SlotRows::of(self.iter().map(|(_, key, row)| (key, row)), slot.into())
+    pub fn to_slot(&self, slot: u16, is_ordered: bool) -> SlotRows {
+        SlotRows::of(self.iter().map(|(_, key, row)| (key, row)), is_ordered, slot.into())
     }
 
     #[inline(always)]

@@ -66,7 +66,11 @@ impl Tables {
         let cache_bytes =
             cache_bytes.saturating_sub(tables * slots.len() * Residents::BYTES_PER_SLOT);
         Tables {
-            residents: Residents::new(tables, &slots),
+            residents: Residents::new(
+                database.tables().map(|it| database.is_ordered(it)),
+                &slots,
+                cache_bytes,
+            ),
             cache: Cache::new(tables, slots.clone(), cache_bytes),
             filters,
             cores,
@@ -83,8 +87,12 @@ impl Tables {
 
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
         self.folder.check_undamaged()?;
+        self.residents.note_reads(fetch);
         if let Some(pinned) = fetch.scan() {
             let mut page = pinned.merge();
+            if self.residents.scan(&pinned.scan, |key, row| page.push(key, row)) {
+                return Ok(page.finish());
+            }
             let scanned = self.database.scan_page(&pinned.scan, |key, row| page.push(key, row));
             scanned.map_err(|error| self.folder.tables_error("scan a table", error))?;
             return Ok(page.finish());

@@ -71,8 +71,10 @@ impl StateStore {
             let slots: Vec<_> = self.slots().filter_map(take).collect();
             table.bytes.store(bytes, SeqCst);
             let (rows, is_settled) = (slots.iter().map(SlotRows::len).sum(), !table.is_stored());
-            if let Err(refused) = adopt(ResidentTable { table: id, slots, spare_bytes, is_settled })
-            {
+            let most_slot_bytes = table.most_slot_bytes;
+            let offer =
+                ResidentTable { table: id, slots, spare_bytes, most_slot_bytes, is_settled };
+            if let Err(refused) = adopt(offer) {
                 table.put_back(refused.slots);
                 continue;
             }

@@ -198,7 +198,7 @@ impl Tables {
             check(false, "the table no longer fits in memory")?;
         }
         background::share(
-            self.loading_threads().min(index.blocks.len()),
+            self.loading_threads(table).min(index.blocks.len()),
             &index.blocks,
             |block| {
                 let bytes = read(block.place.clone())?;
@@ -210,7 +210,7 @@ impl Tables {
                     let (length, after) =
                         rest.split_first_chunk().expect("a block holds its slots");
                     let (records, after) = after.split_at(u32::from_le_bytes(*length) as usize);
-                    let rows = Records(records.into()).to_slot(slot);
+                    let rows = Records(records.into()).to_slot(slot, table.is_ordered);
                     table.edit(slot, |held| *held = Some(rows));
                     rest = after;
                 }

@@ -18,12 +18,15 @@ mod image;
 mod moves;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_checkpoints::Row;
-use ledgerline_engine::{MOST_RESIDENT_SLOT_BYTES, SlotRows};
-use ledgerline_protocol::Epoch;
+use ledgerline_engine::{Fetch, MOST_RESIDENT_SLOT_BYTES, SlotRows};
+use ledgerline_protocol::{Epoch, Scan};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::image::Image;
@@ -32,6 +35,12 @@ pub use self::image::Image;
 const LONGEST_REST: u32 = 256;
 /// Changes go into a slot in groups of about this size at most.
 const GROUP_BYTES: usize = 1 << 20;
+/// Loading a slot holds it three times over. So one of an ordered table may take one part in this many of
+/// the memory, though at least what any other may, and at most what is shared within milliseconds.
+const ORDERED_SLOT_PARTS: usize = 32;
+const MOST_ORDERED_SLOT_BYTES: usize = 256 << 20;
+/// A scan counts as the reading of so many rows.
+const ROWS_PER_SCAN: usize = 16;
 
 pub(super) struct Residents {
     tables: Box<[Table]>,
@@ -42,6 +51,11 @@ pub(super) struct Residents {
 pub(super) struct Table {
     /// Changes share it, and moves take it alone. It is taken before a writer's turn.
     pub moving: RwLock<()>,
+    is_ordered: bool,
+    most_slot_bytes: usize,
+    /// If it is ordered, how many rows have lately been read from the state store, and changed in it.
+    recent_reads: AtomicUsize,
+    recent_changes: AtomicUsize,
     first_slot: u16,
     slots: Box<[RwLock<Option<SlotRows>>]>,
     /// How many slots are here.
@@ -119,9 +133,27 @@ impl Table {
 
     /// Notes that a checkpoint changes so many rows, and says how the table stands.
     pub fn count_changes(&self, rows: usize) -> Status {
+        self.recent_changes.fetch_add(rows, Relaxed);
         let mut status = self.status.lock();
         status.changed_rows += rows;
         *status
+    }
+
+    /// Whether it is ordered, and so seldom read that the engine would only give it back.
+    fn is_mostly_appended_to(&self) -> bool {
+        self.is_ordered && self.recent_reads.load(Relaxed) < self.recent_changes.load(Relaxed) / 4
+    }
+
+    /// Gives `read` a slot's rows, and returns true, if they are here.
+    #[inline]
+    fn read(&self, slot: u16, read: impl FnOnce(&SlotRows)) -> bool {
+        if self.held.load(SeqCst) == 0 {
+            return false;
+        }
+        let slot = &self.slots[usize::from(slot - self.first_slot)];
+        // A thread of low priority may have it, so it is worth a wait only if RocksDB lacks it.
+        let slot = slot.try_read().or_else(|| (!self.is_stored()).then(|| slot.read()));
+        slot.as_deref().and_then(Option::as_ref).map(read).is_some()
     }
 
     /// Changes a slot, and keeps the counts true.
@@ -138,7 +170,7 @@ impl Table {
 
     /// Drops the slots that are here. A table that RocksDB lacks gets empty ones.
     pub fn clear(&self, slots: Range<u16>) {
-        let empty = || (!self.is_stored()).then(SlotRows::default);
+        let empty = || (!self.is_stored()).then(|| SlotRows::empty(self.is_ordered));
         slots.for_each(|slot| self.edit(slot, |rows| *rows = empty()));
     }
 }
@@ -147,8 +179,18 @@ impl Residents {
     /// What each table takes, even if it is empty.
     pub const BYTES_PER_SLOT: usize = size_of::<RwLock<Option<SlotRows>>>();
 
-    pub fn new(tables: usize, slots: &Range<u16>) -> Residents {
-        let table = |_| Table {
+    pub fn new(
+        are_ordered: impl Iterator<Item = bool>,
+        slots: &Range<u16>,
+        memory_bytes: usize,
+    ) -> Residents {
+        let ordered_slot_bytes = (memory_bytes / ORDERED_SLOT_PARTS)
+            .clamp(MOST_RESIDENT_SLOT_BYTES, MOST_ORDERED_SLOT_BYTES);
+        let table = |is_ordered| Table {
+            is_ordered,
+            most_slot_bytes: if is_ordered { ordered_slot_bytes } else { MOST_RESIDENT_SLOT_BYTES },
+            recent_reads: AtomicUsize::new(0),
+            recent_changes: AtomicUsize::new(0),
             moving: RwLock::default(),
             first_slot: slots.start,
             slots: slots.clone().map(|_| RwLock::default()).collect(),
@@ -157,7 +199,7 @@ impl Residents {
             is_stored: AtomicBool::new(true),
             status: Mutex::default(),
         };
-        Residents { tables: (0..tables).map(table).collect(), has_news: AtomicBool::new(false) }
+        Residents { tables: are_ordered.map(table).collect(), has_news: AtomicBool::new(false) }
     }
 
     pub fn of(&self, table: TableId) -> &Table {
@@ -184,15 +226,23 @@ impl Residents {
     /// Gives `found` a key's row or absence, and returns true, if its slot is here.
     #[inline]
     pub fn look_up(&self, key: &[u8], found: impl FnOnce(Option<&[u8]>)) -> bool {
-        let table = self.of(table_of(key));
-        if table.held.load(SeqCst) == 0 {
-            return false;
+        self.of(table_of(key)).read(slot_of(key), |rows| found(rows.get(&key[KEY_PREFIX_BYTES..])))
+    }
+
+    /// Does [`SlotRows::scan`], and returns true, if the scan's slot is here.
+    pub fn scan(&self, scan: &Scan, each: impl FnMut(&[u8], &[u8]) -> bool) -> bool {
+        self.of(table_of(&scan.start)).read(slot_of(&scan.start), |rows| rows.scan(scan, each))
+    }
+
+    /// Counts what a fetch reads of ordered tables.
+    pub fn note_reads(&self, fetch: &Fetch) {
+        let scan = fetch.scan().map(|pinned| (&pinned.scan.start[..], ROWS_PER_SCAN));
+        for (key, rows) in fetch.keys().map(|key| (key, 1)).chain(scan) {
+            let table = self.of(table_of(key));
+            if table.is_ordered {
+                table.recent_reads.fetch_add(rows, Relaxed);
+            }
         }
-        let slot = &table.slots[usize::from(slot_of(key) - table.first_slot)];
-        // A thread of low priority may have it, so it is worth a wait only if RocksDB lacks it.
-        let slot = slot.try_read().or_else(|| (!table.is_stored()).then(|| slot.read()));
-        let (rows, key) = (slot.as_deref().and_then(Option::as_ref), &key[KEY_PREFIX_BYTES..]);
-        rows.map(|rows| found(rows.get(key))).is_some()
     }
 
     /// Applies sorted changes to those of a table's slots that are here. If they outgrow their
@@ -215,8 +265,7 @@ impl Residents {
             let fits = table.edit(slot, |rows| {
                 let Some(rows) = rows else { return true };
                 rows.set_all(&group, slot.into());
-                rows.memory_bytes() <= MOST_RESIDENT_SLOT_BYTES
-                    && self.bytes() <= most(memory_bytes)
+                rows.memory_bytes() <= table.most_slot_bytes && self.bytes() <= most(memory_bytes)
             });
             if !fits {
                 table.status.lock().is_leaving = true;
@@ -246,7 +295,11 @@ impl Residents {
 
     /// Every table is now as of a new checkpoint.
     pub fn handle_commit(&self) {
-        for mut status in self.tables.iter().map(|table| table.status.lock()) {
+        for table in &self.tables {
+            for count in [&table.recent_reads, &table.recent_changes] {
+                count.fetch_sub(count.load(Relaxed) / 2, Relaxed);
+            }
+            let mut status = table.status.lock();
             status.lag = Lag::None;
             status.checkpoints += 1;
             status.rest_left = status.rest_left.saturating_sub(1);

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
-use ledgerline_engine::{MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, SlotRows};
+use ledgerline_engine::{SlotRows, most_resident_row_bytes};
 use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 
@@ -87,9 +87,9 @@ impl Tables {
         let Status { is_in_engine, is_leaving, rest_left, needed_bytes, .. } = *table.status.lock();
         let least_bytes = || self.database.size(id).packed_bytes() / MOST_OVERCOUNT;
         let must_wait = is_in_engine || is_leaving || table.is_held_whole() || rest_left > 0;
-        // Only RocksDB drops expired rows, keeps keys in order, and is searched for timers.
+        // Only RocksDB drops expired rows, and is searched for timers.
         let is_unfit = self.expiry.goes_by_time(id)
-            || self.database.is_ordered(id)
+            || table.is_mostly_appended_to()
             || self.is_only_filtered(id);
         !must_wait && !is_unfit && needed_bytes.max(least_bytes()) <= self.room_for(table)
     }
@@ -101,8 +101,8 @@ impl Tables {
     }
 
     /// A thread that loads a slot holds it up to three times over, however small it was on disk.
-    pub(super) fn loading_threads(&self) -> usize {
-        self.cores.min(self.cache.memory_bytes() / (8 * MOST_RESIDENT_SLOT_BYTES)).max(1)
+    pub(super) fn loading_threads(&self, table: &Table) -> usize {
+        self.cores.min(self.cache.memory_bytes() / (8 * table.most_slot_bytes)).max(1)
     }
 
     fn load_slots(&self, id: TableId, is_stopped: &AtomicBool) -> Result<(), Refusal> {
@@ -118,7 +118,7 @@ impl Tables {
             if table.status.lock().is_in_engine || self.residents.all().any(is_pressing) {
                 return Err(Refusal::Interrupted);
             }
-            background::share(self.loading_threads(), slots, |&slot| {
+            background::share(self.loading_threads(table), slots, |&slot| {
                 // A change takes the slot after RocksDB, so the scan or the slot has it.
                 table.edit(slot, |rows| {
                     if is_stopped.load(SeqCst) {
@@ -142,24 +142,24 @@ impl Tables {
         let size_of = |rows: &SlotRows| Size::of_rows(rows.len(), rows.memory_bytes());
         let sizes = table.slots.iter().filter_map(|slot| slot.read().as_ref().map(size_of));
         let size = sizes.fold(Size::default(), Size::plus);
-        let is_fit = size.record_bytes <= size.rows * MOST_RESIDENT_ROW_BYTES / 2;
+        let is_fit = size.record_bytes <= size.rows * most_resident_row_bytes(table.is_ordered) / 2;
         is_fit.then_some(()).ok_or(Refusal::Unfit)
     }
 
     fn scan_slot(&self, table: TableId, slot: u16) -> Result<SlotRows, Refusal> {
         let (mut cursor, mut records) =
             (self.database.scan(table, &(slot..slot + 1)), Records::default());
-        let mut size = Size::default();
+        let (mut size, resident) = (Size::default(), self.residents.of(table));
         while let Some((key, row)) = cursor.item() {
             records.push(&key[KEY_PREFIX_BYTES..], row);
             size = size.plus(Size::of_row(&key[KEY_PREFIX_BYTES..], row));
-            if size.packed_bytes() > MOST_RESIDENT_SLOT_BYTES / 2 {
+            if size.packed_bytes() > resident.most_slot_bytes / 2 {
                 return Err(Refusal::Unfit);
             }
             cursor.next();
         }
         let failed = |error| Refusal::Failed(self.folder.tables_error("scan a table", error));
-        cursor.status().map(|()| records.to_slot(slot)).map_err(failed)
+        cursor.status().map(|()| records.to_slot(slot, resident.is_ordered)).map_err(failed)
     }
 
     /// Makes RocksDB the home of a table, if that is leaving. Its changes wait meanwhile, and its

@@ -446,6 +446,7 @@ impl World<'_> {
     fn fetch(&mut self, id: ProcessId, fetch: &Fetch) -> Verdict {
         let machine = self.machine_of(id).expect("only a live process has tasks");
         let (node, disk) = (machine.node, machine.disk.expect("a process starts on a full disk"));
+        fetch.scan().map_or(Ok(()), |it| self.check_fetchable(id, &it.scan.start))?;
         let mut fetched = fetch.scan().map_or(fetch.answer(), |it| self.scan_disk(id, disk, it));
         for key in fetch.keys() {
             let owns = self.layout_of(id).owner_of(key) == node.shard;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
-use ledgerline_engine::{EvictedTable, Input, ResidentTable, SlotRows};
+use ledgerline_engine::{EvictedTable, Input, MOST_RESIDENT_SLOT_BYTES, ResidentTable, SlotRows};
 
 use super::World;
 use super::process::ProcessId;
@@ -37,6 +37,11 @@ impl Residence {
     /// The row that the cache has, if it has the table.
     pub fn cached_row(&self, key: &[u8]) -> Option<Option<Bytes>> {
         Some(self.cached.get(&table_of(key).0)?.get(key).cloned())
+    }
+
+    /// The rows that the cache has of a table, if it has the table.
+    pub fn cached_table(&self, table: TableId) -> Option<&Tables> {
+        self.cached.get(&table.0)
     }
 
     /// The disk has taken in these changes.
@@ -78,7 +83,8 @@ impl World<'_> {
             let stored = cached.unwrap_or(self.checkpoint_store.tables(disk));
             let flushed = flushed.iter().filter(|_| cached.is_none());
             let rows = stored.iter().map(|(key, row)| (key, Some(row)));
-            let mut slots: Vec<_> = owned.clone().map(|_| SlotRows::default()).collect();
+            let is_ordered = self.application.tables()[usize::from(table.0)].is_ordered();
+            let mut slots: Vec<_> = owned.clone().map(|_| SlotRows::empty(is_ordered)).collect();
             for (key, row) in rows.chain(flushed.map(|(key, row)| (key, row.as_ref()))) {
                 if table_of(key) == table && owned.contains(&slot_of(key)) {
                     let slot = &mut slots[usize::from(slot_of(key) - owned.start)];
@@ -87,7 +93,8 @@ impl World<'_> {
             }
             let spare_bytes = residence.dice.pick(&[0, 300, 5_000, 1 << 30, 1 << 30]);
             let is_settled = residence.dice.one_in(2);
-            let offer = ResidentTable { table, slots, spare_bytes, is_settled };
+            let most_slot_bytes = MOST_RESIDENT_SLOT_BYTES;
+            let offer = ResidentTable { table, slots, spare_bytes, most_slot_bytes, is_settled };
             if process.replica.adopt(offer).is_err() {
                 self.coverage.note("resident tables refused");
                 continue;
@@ -96,6 +103,9 @@ impl World<'_> {
             residence.resident.insert(table.0);
             residence.ever_resident.insert(table.0);
             self.coverage.note("tables made resident");
+            if is_ordered {
+                self.coverage.note("ordered tables made resident");
+            }
             if residence.dice.percent(residence.recall_percent) {
                 let after = residence.dice.any_scale_up_to(millis(3_000));
                 let spare_bytes = residence.dice.pick(&[None, None, Some(0), Some(5_000)]);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::erased::table_of;
 use ledgerline_engine::{Fetched, Input, PinnedScan};
 use ledgerline_protocol::{Epoch, Page, Read};
 
@@ -60,17 +61,24 @@ impl World<'_> {
         self.history.paged(question, page)
     }
 
-    /// Scans whichever checkpoint the disk holds by now, under what was flushed since.
+    /// Scans whichever checkpoint the disk holds by now, under what was flushed since, or else the rows
+    /// that came back.
     pub(super) fn scan_disk(&mut self, id: ProcessId, disk: Epoch, pinned: &PinnedScan) -> Fetched {
         let (scan, flushed) = (&pinned.scan, self.process(id).checkpointer.flushed.clone());
-        let keys = self.checkpoint_store.tables(disk).keys().chain(flushed.keys());
+        let residence = &self.processes[id].as_ref().expect("it is live").residence;
+        let cached = residence.cached_table(table_of(&scan.start));
+        let stored = cached.unwrap_or(self.checkpoint_store.tables(disk));
+        let keys = stored.keys().chain(flushed.keys());
         let is_within = |key: &&Bytes| (&scan.start[..]..&scan.end[..]).contains(&&key[..]);
         let mut keys = Vec::from_iter(keys.filter(is_within).cloned());
         keys.sort_by(|a, b| if scan.is_descending { b.cmp(a) } else { a.cmp(b) });
         keys.dedup();
         let mut page = pinned.merge();
         for key in keys {
-            let row = flushed.get(&key).cloned().unwrap_or_else(|| self.row_on_disk(disk, &key));
+            let cached = self.process(id).residence.cached_row(&key);
+            let row = cached
+                .or(flushed.get(&key).cloned())
+                .unwrap_or_else(|| self.row_on_disk(disk, &key));
             if row.is_some_and(|row| !page.push(&key, &row)) {
                 break;
             }

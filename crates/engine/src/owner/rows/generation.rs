@@ -70,7 +70,7 @@ pub(super) struct Overflow {
     pub spill: Spill,
 }
 
-/// The written cells of ordered tables, and the memory that this takes.
+/// The cells of ordered tables whose rows the state store may lack, and the memory that this takes.
 #[derive(Default)]
 struct Ordered {
     rows: ByKey,
@@ -91,6 +91,8 @@ struct Cell {
     key_bytes: u16,
     state: State,
     written: bool,
+    /// Whether scans find it.
+    is_in_order: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -231,6 +233,7 @@ impl Generation {
             key_bytes: u16::try_from(key.len()).expect("keys are short"),
             state: State::Unfilled,
             written: false,
+            is_in_order: false,
         });
         self.cell_count += 1;
         cell
@@ -268,6 +271,14 @@ impl Generation {
     #[inline]
     pub fn fill(&mut self, cell: CellId, row: Option<&[u8]>) {
         self.put(cell, row, false);
+    }
+
+    /// Gives a cell a write that is in a log already.
+    pub fn restate(&mut self, cell: CellId, row: Option<&[u8]>, is_ordered: bool) {
+        if is_ordered && !planted!("a-scan-misses-a-resident-write") {
+            self.keep_in_order(cell, row.is_some());
+        }
+        self.fill(cell, row);
     }
 
     /// Writes to a cell.
@@ -316,10 +327,11 @@ impl Generation {
     /// Lets scans find a cell that is about to get a row, or else to be deleted.
     fn keep_in_order(&mut self, id: CellId, gets_row: bool) {
         let cell = *self.cell(id);
+        cell_mut(&mut self.cells, id).is_in_order = true;
         let key = self.keys.get(cell.key, cell.key_bytes.into());
         let Ordered { rows, deletes, bytes } = &mut self.ordered;
         let (to, from) = if gets_row { (rows, deletes) } else { (deletes, rows) };
-        if !cell.written {
+        if !cell.is_in_order {
             let key = SortKey::new(key);
             *bytes += key.bytes();
             to.insert(key, id);
@@ -361,7 +373,7 @@ impl Generation {
 
     /// Gives a cell to each of a table's rows that is in the log, with its last value there. The
     /// writes stay in the log, for their checkpoint.
-    pub fn index_log(&mut self, table: TableId, hash: impl Fn(&[u8]) -> u64) {
+    pub fn index_log(&mut self, table: TableId, is_ordered: bool, hash: impl Fn(&[u8]) -> u64) {
         let log = std::mem::take(&mut self.log);
         for (key, row) in log.iter(|it| it == table) {
             let hash = hash(key);
@@ -370,7 +382,7 @@ impl Generation {
                 Found::Logged(position) => log.get(position).0 == key,
             });
             let cell = self.make_cell(found, hash, key);
-            self.fill(cell, row);
+            self.restate(cell, row, is_ordered);
         }
         self.log = log;
     }

@@ -219,13 +219,14 @@ impl Generations {
     /// Gives a cell to each of a table's rows that has been written since the stored checkpoint.
     #[cold]
     pub fn index_logged_writes(&mut self, table: TableId) {
+        let is_ordered = self.is_ordered(table);
         let hash = |key: &[u8]| xxh3_64_with_seed(key, self.seed);
         for (key, row) in self.frozen.iter().flat_map(|(_, rows)| rows.changes(|it| it == table)) {
             let cell = self.open.cell_for(hash(key), key);
-            self.open.fill(cell, row);
+            self.open.restate(cell, row, is_ordered);
         }
         if !planted!("an-evicted-table-forgets-its-log") {
-            self.open.index_log(table, hash);
+            self.open.index_log(table, is_ordered, hash);
         }
         self.forget_handles();
     }

@@ -9,7 +9,7 @@
 //!   are in [generations], which are also what a checkpoint saves. Other rows are [cold]. A new row
 //!   needs no fetch, as a [filter](key_filter) knows that the state store lacks it.
 //!
-//! A table [moves] between the two under load. An ordered one is never resident, and can be [scanned](scan).
+//! A table [moves] between the two under load. An ordered one can be [scanned](scan) in either.
 //!
 //! An expired row is read as absent, so nobody can tell whether this replica's state store has dropped
 //! it yet.
@@ -24,9 +24,11 @@ mod fetch;
 mod generation;
 mod generations;
 mod handle;
+mod hashed_rows;
 mod index;
 mod key_filter;
 mod moves;
+mod ordered_rows;
 mod prefetch;
 mod range;
 mod resident;
@@ -48,17 +50,17 @@ use self::fetch::Purpose;
 pub use self::fetch::{Fetch, Fetched};
 use self::generation::Generation;
 pub use self::handle::RowHandle;
+pub(crate) use self::hashed_rows::hash_seed;
 pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
 pub use self::moves::SlotCopies;
 pub use self::range::{Cold, RangeRows};
 pub use self::resident::{
-    EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
+    EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, most_resident_row_bytes,
 };
 pub(crate) use self::scan::{Asker, Page};
 pub use self::scan::{Merge, PinnedScan};
 pub use self::slot_rows::SlotRows;
-pub(crate) use self::slot_rows::hash_seed;
 use crate::context::Context;
 use crate::timers::Timers;
 use crate::{Output, Setup, Threads};
@@ -213,11 +215,11 @@ impl Rows {
 
     /// Gives a range its mail, passes on what it has to say, and notes how large it is.
     fn take_account(&mut self, index: usize, timers: Option<&mut Timers>, context: &mut Context) {
-        let mut mail = std::mem::take(&mut self.homes[index].mail);
+        let mail = std::mem::take(&mut self.homes[index].mail);
         let rows = self.homes[index].rows();
-        rows.cold.answers.append(&mut mail);
+        mail.into_iter().for_each(|fetched| rows.fill(fetched));
         rows.forget_stored(self.stored);
-        for fetch in rows.cold.fetches.drain(..) {
+        for fetch in rows.take_fetches() {
             match fetch.purpose {
                 Purpose::Page(..) => self.scanning += 1,
                 _ => self.fetching.push(fetch.epoch),
@@ -263,7 +265,10 @@ impl Rows {
         self.fetching.swap_remove(index.expect("a fetch is answered once"));
         let index = self.index_of(range);
         let home = &mut self.homes[index];
-        if home.is_away { &mut home.mail } else { &mut home.rows().cold.answers }.push(fetched);
+        match home.is_away {
+            true => home.mail.push(fetched),
+            false => home.rows().fill(fetched),
+        }
         None
     }
 

@@ -12,10 +12,7 @@ use std::sync::PoisonError;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of};
 use ledgerline_protocol::{Epoch, RangeId};
 
-use super::resident::Resident;
-use super::{
-    EvictedTable, Home, MOST_RESIDENT_SLOT_BYTES, RangeRows, ResidentTable, Rows, SlotRows,
-};
+use super::{EvictedTable, Home, RangeRows, ResidentTable, Rows, SlotRows};
 use crate::Output;
 use crate::context::Context;
 
@@ -58,7 +55,7 @@ impl Rows {
         self.moves.is_offered = true;
     }
 
-    /// Makes a table resident, unless it is ordered, has no room for what the generations have written,
+    /// Makes a table resident, unless it has no room for what the generations have written
     /// or the moment for that has passed.
     pub fn adopt(&mut self, resident: ResidentTable) -> Result<(), ResidentTable> {
         let table = resident.table;
@@ -75,21 +72,20 @@ impl Rows {
             }
         }
         if growth.iter().sum::<usize>() > resident.spare_bytes
-            || self.homes[0].rows().generations.is_ordered(table)
-            || growth.iter().any(|&bytes| bytes > MOST_RESIDENT_SLOT_BYTES)
+            || growth.iter().any(|&bytes| bytes > resident.most_slot_bytes)
         {
             return Err(resident);
         }
-        let ResidentTable { slots, spare_bytes, is_settled, .. } = resident;
+        let ResidentTable { slots, spare_bytes, most_slot_bytes, is_settled, .. } = resident;
         let mut slots = slots.into_iter();
         let piece = |home: &Home| {
             let slots = slots.by_ref().take(home.slots.len()).collect();
-            Resident::new(home.slots.start, slots, is_settled)
+            ResidentTable { table, slots, spare_bytes, most_slot_bytes, is_settled }
         };
         let pieces: Vec<_> = self.homes.iter().map(piece).collect();
         let pieces = (self.first_range.0..).map(RangeId).zip(pieces);
         self.in_each_range(pieces, usize::MAX, |_, range, piece| {
-            piece.into_iter().for_each(|piece| range.adopt(table, piece));
+            piece.into_iter().for_each(|piece| range.adopt(piece));
         });
         self.moves.most_bytes.insert(table, 0);
         (0..self.homes.len()).for_each(|index| self.measure(index));
@@ -153,30 +149,30 @@ impl Rows {
     }
 
     fn evict(&mut self, table: TableId, context: &mut Context) {
-        let mut ranges = Vec::from_iter(self.homes.iter_mut().map(Home::rows));
-        let first = usize::from(planted!("a-row-is-lost-in-a-move"));
-        self.threads.for_each(ranges.len(), &mut ranges[first..], |range| {
-            range.generations.index_logged_writes(table);
-        });
-        context.output(Output::Evicted(self.take_table(table)));
+        self.moves.most_bytes.remove(&table);
+        let no_items = std::iter::empty::<(_, ())>();
+        let pieces = self
+            .in_each_range(no_items, usize::MAX, |_, rows, _| (rows.evict(table), rows.written));
+        context.output(Output::Evicted(joined(table, pieces)));
         (0..self.homes.len()).for_each(|index| self.measure(index));
     }
 
-    /// This waits for any job that is working on a range.
-    fn take_table(&mut self, table: TableId) -> EvictedTable {
-        self.moves.most_bytes.remove(&table);
-        let mut evicted = EvictedTable { table, slots: Vec::new(), epoch: Epoch(0) };
-        for home in &self.homes {
+    /// The resident tables of a replica that has ended. This waits for any job that is working on a
+    /// range, and what its jobs do afterwards is of no account.
+    pub fn into_tables(self) -> Vec<EvictedTable> {
+        let piece = |home: &Home, table| {
             let mut rows = home.rows.lock().unwrap_or_else(PoisonError::into_inner);
-            evicted.slots.extend(rows.take(table).expect("it is resident").slots);
-            evicted.epoch = evicted.epoch.max(rows.written);
-        }
-        evicted
+            (rows.take(table), rows.written)
+        };
+        let tables = self.moves.most_bytes.into_keys();
+        tables
+            .map(|table| joined(table, self.homes.iter().map(|home| piece(home, table)).collect()))
+            .collect()
     }
+}
 
-    /// The resident tables of a replica that has ended. What its jobs do afterwards is of no account.
-    pub fn into_tables(mut self) -> Vec<EvictedTable> {
-        let tables = Vec::from_iter(self.moves.most_bytes.keys().copied());
-        tables.into_iter().map(|table| self.take_table(table)).collect()
-    }
+/// Joins each range's slots of a table, which come with the last epoch that the range has written.
+fn joined(table: TableId, pieces: Vec<(Vec<SlotRows>, Epoch)>) -> EvictedTable {
+    let epoch = pieces.iter().map(|&(_, written)| written).max().unwrap_or_default();
+    EvictedTable { table, slots: pieces.into_iter().flat_map(|(slots, _)| slots).collect(), epoch }
 }

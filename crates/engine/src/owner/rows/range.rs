@@ -8,17 +8,17 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, table_of};
-use ledgerline_protocol::saved::{put_row, write_hash};
+use ledgerline_protocol::saved::{SavedChanges, put_row, write_hash};
 use ledgerline_protocol::{Epoch, RangeId};
 
 use super::cold::ColdRows;
 use super::generation::Generation;
 use super::generations::Generations;
 use super::handle::{RowHandle, Seen};
+use super::hashed_rows::{Probe, hash_seed};
 use super::prefetch::BURST_KEYS;
-use super::resident::Resident;
-use super::slot_rows::{Probe, hash_seed};
-use crate::Setup;
+use super::resident::{Resident, ResidentTable};
+use crate::{Fetch, Fetched, Setup, SlotRows};
 
 /// How far a read looks ahead for further cold rows, once it has met one.
 const KEYS_PER_DEMAND: usize = 1024;
@@ -280,7 +280,7 @@ impl RangeRows {
     }
 
     /// Drops the generations that the state store has taken in.
-    pub(super) fn forget_stored(&mut self, stored: Epoch) {
+    pub fn forget_stored(&mut self, stored: Epoch) {
         if self.generations.forget_stored(stored) {
             self.cold.forget_passing(Epoch(u64::MAX));
         }
@@ -292,8 +292,11 @@ impl RangeRows {
         self.generations.flush()
     }
 
-    /// Makes a table resident. Its rows catch up with the generations first.
-    pub(super) fn adopt(&mut self, table: TableId, mut resident: Resident) {
+    /// Makes a table resident. It has this range's slots, which catch up with the generations first.
+    pub fn adopt(&mut self, table: ResidentTable) {
+        let is_ordered = self.generations.is_ordered(table.table);
+        assert!(table.slots.iter().all(|slot| slot.is_ordered() == is_ordered));
+        let (table, mut resident) = (table.table, Resident::new(self.slots.start, table));
         assert!(self.resident(table).is_none(), "it was resident already");
         self.cold.take_answers(&mut self.generations);
         self.cold.forget_passing(Epoch(u64::MAX));
@@ -312,8 +315,32 @@ impl RangeRows {
         self.residents[usize::from(table.0)] = Some(resident.into());
     }
 
-    /// Ends a table's residence.
-    pub(super) fn take(&mut self, table: TableId) -> Option<Box<Resident>> {
-        self.residents[usize::from(table.0)].take()
+    /// What it has sent for since the last call.
+    pub fn take_fetches(&mut self) -> Vec<Fetch> {
+        std::mem::take(&mut self.cold.fetches)
+    }
+
+    /// Takes the answer to one of its fetches of rows.
+    pub fn fill(&mut self, fetched: Fetched) {
+        self.cold.answers.push(fetched);
+    }
+
+    /// What it wrote up to a checkpoint, from the one before, unless that is stored.
+    pub fn saved(&self, checkpoint: Epoch) -> Option<SavedChanges> {
+        let (_, rows) = self.generations.frozen.iter().find(|(epoch, _)| *epoch == checkpoint)?;
+        Some(SavedChanges { slots: self.slots.clone(), tables: rows.saved() })
+    }
+
+    /// Ends a table's residence, and returns its slots. The generations take over its logged writes.
+    pub fn evict(&mut self, table: TableId) -> Vec<SlotRows> {
+        if self.id.0 > 0 || !planted!("a-row-is-lost-in-a-move") {
+            self.generations.index_logged_writes(table);
+        }
+        self.take(table)
+    }
+
+    /// The same for a range that is of no further use.
+    pub(super) fn take(&mut self, table: TableId) -> Vec<SlotRows> {
+        self.residents[usize::from(table.0)].take().expect("the table is resident").slots
     }
 }

@@ -1,4 +1,5 @@
-//! Scanning an ordered table: the state store's rows, under the writes that it may lack.
+//! Scanning an ordered table. Unless it is resident, that means the state store's rows, under the
+//! writes that it may lack.
 //!
 //! Replicas' state stores hold different checkpoints, and may take in another at any moment. Yet a
 //! page must be the same everywhere. So a scan *pins* the generations, which overrule the state store
@@ -77,9 +78,17 @@ impl RangeRows {
             let enough = (asker == Asker::Round).then(|| run_on(&mut scan, &self.application));
             (scan, enough.flatten())
         }));
-        let newest = self.copy_newest(&scans, time);
+        let mut newest = None;
         let mut pages = Vec::new();
-        for (index, (scan, enough)) in indexes.into_iter().zip(scans) {
+        for (index, (scan, enough)) in indexes.into_iter().zip(&scans) {
+            if let Some(resident) = self.resident(table_of(&scan.start)) {
+                let mut page = PageWriter::new((scan, enough), &self.application, time);
+                resident.scan(scan, |key, row| page.push((key, Some(row))));
+                pages.push(Some(page.finish()));
+                continue;
+            }
+            let newest = newest.get_or_insert_with(|| self.copy_newest(&scans, time));
+            let (scan, enough) = (scan.clone(), enough.clone());
             let frozen = self.generations.frozen.iter();
             let frozen = frozen.filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
             let frozen = frozen.map(|(_, rows)| rows.clone()).collect();
@@ -98,8 +107,10 @@ impl RangeRows {
     /// Pages may pass very many deletes, so each write is copied once.
     fn copy_newest(&self, scans: &[(Scan, Option<Vec<u8>>)], time: LedgerTime) -> Arc<[Copied]> {
         let rows = &self.generations.open;
+        let stored =
+            scans.iter().filter(|(scan, _)| self.resident(table_of(&scan.start)).is_none());
         let (mut copy, mut copied_to) = (Vec::new(), Vec::new());
-        let mut reaches = Vec::from_iter(scans.iter().map(|(scan, enough)| {
+        let mut reaches = Vec::from_iter(stored.map(|(scan, enough)| {
             // Older rows can only make the page end sooner than these alone do.
             let mut alone = PageWriter::new((scan, enough), &self.application, time);
             let mut reach = Scan { is_descending: false, ..scan.clone() };
@@ -184,9 +195,7 @@ impl Merge<'_> {
     /// The page needs no more rows, or the state store has no more.
     pub fn finish(mut self) -> Fetched {
         while self.pinned.next().is_some_and(|write| self.page.push(write)) {}
-        let PageWriter { mut bytes, has_more, .. } = self.page;
-        bytes.put_bytes(&[]);
-        bytes.push(has_more.into());
+        let bytes = self.page.finish();
         Fetched { epoch: self.of.epoch, purpose: self.of.purpose, keys: Vec::new(), rows: bytes }
     }
 }
@@ -218,6 +227,12 @@ impl<'a> PageWriter<'a> {
             rows: 0,
             has_more: false,
         }
+    }
+
+    fn finish(mut self) -> Vec<u8> {
+        self.bytes.put_bytes(&[]);
+        self.bytes.push(self.has_more.into());
+        self.bytes
     }
 
     /// Takes the next key's last write, and says whether it needs more.

@@ -3,7 +3,7 @@
 const HEAD_BYTES: usize = 15;
 
 /// Sorts as its bytes do.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SortKey {
     /// The first bytes, padded with zeros, and then how many they are.
     head: u128,
@@ -18,6 +18,11 @@ impl SortKey {
         head[..first.len()].copy_from_slice(first);
         head[HEAD_BYTES] = first.len() as u8;
         SortKey { head: u128::from_be_bytes(head), tail: tail.into() }
+    }
+
+    /// What it takes outside itself.
+    pub fn tail_bytes(&self) -> usize {
+        self.tail.len()
     }
 
     /// What it takes in a tree whose nodes are half full.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::Spillable;
 
+use super::prefetch::Loads;
 use crate::Spill;
 
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
@@ -82,8 +83,9 @@ impl Arena {
     }
 
     #[inline]
-    pub fn prefetch(&self, place: ArenaAddress) {
-        super::prefetch::prefetch(&self.blocks[place.block as usize], place.offset as usize);
+    pub fn aim(&self, place: ArenaAddress, length: usize, loads: &mut Loads) {
+        let start = place.offset as usize;
+        loads.add(&self.blocks[place.block as usize], [start, start + length.min(64)]);
     }
 
     /// Checks the blocks that are spilled.

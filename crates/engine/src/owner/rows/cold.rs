@@ -15,7 +15,7 @@ use ledgerline_protocol::{Epoch, RangeId};
 
 use super::fetch::{Fetch, Fetched, Purpose};
 use super::generations::{Era, Generations};
-use super::prefetch::BURST_KEYS;
+use super::prefetch::{BURST_KEYS, Loads};
 use crate::Setup;
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
@@ -111,11 +111,9 @@ impl ColdRows {
             left_over.take_while(|_| planted!("a-row-left-in-the-state-store-is-absent"));
         let rows = keys.zip(fetched.rows().chain(left_over));
         let rows = Vec::from_iter(rows.map(|(key, row)| (generations.hash(key), key, row)));
-        let mut cells = Vec::new();
+        let mut loads = Loads::new();
         for burst in rows.chunks(BURST_KEYS) {
-            let hashes = burst.iter().map(|&(hash, ..)| hash);
-            hashes.clone().for_each(|hash| generations.open.prefetch_index(hash));
-            generations.open.prefetch_rows(hashes, &mut cells);
+            generations.open.prefetch(&Vec::from_iter(burst.iter().map(|it| it.0)), &mut loads);
             for &(hash, key, row) in burst {
                 let is_known = generations.in_memory(hash, key).is_some();
                 match row {

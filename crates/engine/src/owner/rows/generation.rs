@@ -17,7 +17,7 @@ use ledgerline_protocol::{Epoch, Scan};
 
 use super::arena::{Arena, ArenaAddress};
 use super::index::{Index, RowId};
-use super::prefetch::prefetch;
+use super::prefetch::Loads;
 use super::scan::{in_order_of, merge};
 use super::sort_key::SortKey;
 use super::write_log::{LARGEST_BLOCK_BYTES, Position, WriteLog};
@@ -174,35 +174,48 @@ impl Generation {
         (self.log.bytes - self.log.spilled_bytes) as u64
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: u64, key: &[u8]) -> Option<Found> {
-        self.index.candidates(hash).map(Found::of).find(|&found| match found {
+        self.index.find(hash, |id| self.is_of_key(id, &self.log, key)).map(Found::of)
+    }
+
+    #[inline(never)]
+    fn is_of_key(&self, id: RowId, log: &WriteLog, key: &[u8]) -> bool {
+        match Found::of(id) {
             Found::Cell(cell) => self.key(self.cell(cell)) == key,
-            Found::Logged(position) => self.log.get(position).0 == key,
-        })
-    }
-
-    /// Begins to load the place where a search for this hash starts.
-    #[inline]
-    pub fn prefetch_index(&self, hash: u64) {
-        self.index.prefetch(hash);
-    }
-
-    #[inline]
-    pub fn prefetch_cell(&self, cell: CellId) {
-        prefetch(&self.cells[cell as usize / CELLS_PER_BLOCK], cell as usize % CELLS_PER_BLOCK);
-    }
-
-    /// Begins to load the cells that these hashes most likely have, and then their keys and rows. The
-    /// index should be on its way already.
-    pub fn prefetch_rows(&self, hashes: impl Iterator<Item = u64>, cells: &mut Vec<CellId>) {
-        cells.clear();
-        let likely = hashes.filter_map(|hash| self.index.candidates(hash).next());
-        cells.extend(likely.filter(|id| id & LOGGED == 0).inspect(|&id| self.prefetch_cell(id)));
-        for cell in cells.iter().map(|&cell| self.cell(cell)) {
-            self.keys.prefetch(cell.key);
-            self.rows.prefetch(cell.row);
+            Found::Logged(position) => log.get(position).0 == key,
         }
+    }
+
+    /// Adds the place where a search for this hash starts.
+    #[inline(always)]
+    pub fn aim_at_index(&self, hash: u64, loads: &mut Loads) {
+        self.index.aim(hash, loads);
+    }
+
+    #[inline(always)]
+    pub fn aim_at_cell(&self, cell: CellId, loads: &mut Loads) {
+        let index = cell as usize % CELLS_PER_BLOCK;
+        loads.add(&self.cells[cell as usize / CELLS_PER_BLOCK], [index, index + 1]);
+    }
+
+    /// Begins to load all that finding these hashes will most likely need: the index, then the cells,
+    /// and then their keys and rows. A generation with few cells needs only the first.
+    pub fn prefetch(&self, hashes: &[u64], loads: &mut Loads) {
+        hashes.iter().for_each(|&hash| self.aim_at_index(hash, loads));
+        loads.start();
+        if self.cell_count <= self.indexed / 8 {
+            return;
+        }
+        let cells = hashes.iter().filter_map(|&hash| self.index.find(hash, |id| id & LOGGED == 0));
+        let cells = Vec::from_iter(cells);
+        cells.iter().for_each(|&cell| self.aim_at_cell(cell, loads));
+        loads.start();
+        for cell in cells.iter().map(|&cell| self.cell(cell)) {
+            self.keys.aim(cell.key, cell.key_bytes.into(), loads);
+            self.rows.aim(cell.row, cell.room_bytes as usize, loads);
+        }
+        loads.start();
     }
 
     /// The key's cell. If that is new it is unfilled, and hides the key's row in the log.
@@ -377,10 +390,7 @@ impl Generation {
         let log = std::mem::take(&mut self.log);
         for (key, row) in log.iter(|it| it == table) {
             let hash = hash(key);
-            let found = self.index.candidates(hash).map(Found::of).find(|&found| match found {
-                Found::Cell(cell) => self.key(self.cell(cell)) == key,
-                Found::Logged(position) => log.get(position).0 == key,
-            });
+            let found = self.index.find(hash, |id| self.is_of_key(id, &log, key)).map(Found::of);
             let cell = self.make_cell(found, hash, key);
             self.restate(cell, row, is_ordered);
         }

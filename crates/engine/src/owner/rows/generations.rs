@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::generation::{CellId, Found, Generation, Overflow};
 use super::handle::{RowHandle, Seen};
 use super::index::NextIndex;
-use super::prefetch::BURST_KEYS;
+use super::prefetch::{BURST_KEYS, Loads};
 use crate::{KeyFilter, Setup};
 
 /// A range's own clock. It ticks whenever rows are written, or move to another home.
@@ -88,14 +88,11 @@ impl Generations {
 
     /// Makes the keys' handles valid. A row that only the state store knows gets an unfilled cell.
     pub fn resolve(&mut self, keys: &mut [(&[u8], &mut RowHandle)]) {
-        let (mut hashes, mut cells, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut hashes, mut loads, mut unknown) = (Vec::new(), Loads::new(), Vec::new());
         for (first, burst) in (0..).step_by(BURST_KEYS).zip(keys.chunks_mut(BURST_KEYS)) {
             hashes.clear();
             hashes.extend(burst.iter().map(|(key, _)| self.hash(key)));
-            for rows in self.all() {
-                hashes.iter().for_each(|&hash| rows.prefetch_index(hash));
-            }
-            self.all().for_each(|rows| rows.prefetch_rows(hashes.iter().copied(), &mut cells));
+            self.all().for_each(|rows| rows.prefetch(&hashes, &mut loads));
             for ((index, (key, handle)), &hash) in (first..).zip(burst).zip(&hashes) {
                 match self.find(hash, key) {
                     Some(seen) => **handle = RowHandle::of_stored(seen, self.era),
@@ -136,13 +133,13 @@ impl Generations {
         Some(Seen::InCell(cell))
     }
 
-    /// Begins to load what reading or writing a row will need.
+    /// Adds what reading or writing a row will need.
     #[inline(always)]
-    pub fn prefetch(&self, key: &[u8], handle: RowHandle, is_for_write: bool) {
+    pub fn aim(&self, key: &[u8], handle: RowHandle, is_for_write: bool, loads: &mut Loads) {
         match self.seen(handle) {
-            Some((Seen::InCell(cell), _)) => self.open.prefetch_cell(cell),
+            Some((Seen::InCell(cell), _)) => self.open.aim_at_cell(cell, loads),
             Some((Seen::Absent, true)) if !is_for_write => {}
-            _ => self.open.prefetch_index(self.hash(key)),
+            _ => self.open.aim_at_index(self.hash(key), loads),
         }
     }
 

@@ -17,7 +17,7 @@ use std::sync::LazyLock;
 use ledgerline_protocol::saved::{put_row, row_bytes, take_row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::prefetch::prefetch;
+use super::prefetch::{BURST_KEYS, Loads};
 
 const VACANT: u8 = 0;
 const OUTSIDE: u8 = u8::MAX;
@@ -189,9 +189,10 @@ impl HashedRows {
             let present = rows.iter().filter_map(|&(key, row)| Some((key, row?)));
             *self = HashedRows::shaped_for(present, stagger);
         }
-        let seed = hash_seed();
-        for burst in rows.chunks(super::prefetch::BURST_KEYS) {
-            burst.iter().for_each(|(key, _)| self.prefetch(&Probe::new(key, seed), None));
+        let (seed, mut loads) = (hash_seed(), Loads::new());
+        for burst in rows.chunks(BURST_KEYS) {
+            burst.iter().for_each(|(key, _)| self.aim(&Probe::new(key, seed), None, &mut loads));
+            loads.start();
             for &(key, row) in burst {
                 let probe = Probe::new(key, seed);
                 let found = self.find(&probe, None);
@@ -202,14 +203,13 @@ impl HashedRows {
         }
     }
 
-    /// Begins to load the record at `hint`, or else those where a search begins.
+    /// Adds the record at `hint`, or else those where a search begins.
     #[inline(always)]
-    pub fn prefetch(&self, probe: &Probe, hint: Option<u32>) {
+    pub fn aim(&self, probe: &Probe, hint: Option<u32>, loads: &mut Loads) {
         let stride = self.stride as usize;
         let (place, places) = hint.map_or((self.first_place(probe), 3), |place| (place, 1));
         let start = place as usize * stride;
-        prefetch(&self.records, start);
-        prefetch(&self.records, start + (places * stride).clamp(1, 65) - 1);
+        loads.add(&self.records, [start, start + (places * stride).clamp(1, 65) - 1]);
     }
 
     /// The key's place, which may be `hint`, or else the vacant one that it would get.

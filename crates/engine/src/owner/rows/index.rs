@@ -3,7 +3,7 @@
 //! It is far larger than the CPU's caches, so a lookup is mostly a wait for memory. Unlike a stock
 //! hash table it can be asked to load a place without searching it, and many such loads overlap.
 
-use super::prefetch::prefetch;
+use super::prefetch::Loads;
 
 /// Says where a row is in its generation. It never has all bits set.
 pub(super) type RowId = u32;
@@ -55,13 +55,30 @@ impl NextIndex {
 }
 
 impl Index {
-    /// Begins to load the places where a search for this hash starts.
+    /// Adds the places where a search for this hash starts.
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
+    pub fn aim(&self, hash: u64, loads: &mut Loads) {
         let section = &self.sections[section_of(hash)];
         let start = section.start(hash as u32);
-        prefetch(&section.places, start);
-        prefetch(&section.places, start + 2);
+        loads.add(&section.places, [start, start + 3]);
+    }
+
+    /// The first row whose key may have this hash, and that `is_wanted`. It is nearly always asked once
+    /// at most.
+    #[inline(always)]
+    pub fn find(&self, hash: u64, mut is_wanted: impl FnMut(RowId) -> bool) -> Option<RowId> {
+        let (section, hash) = (&self.sections[section_of(hash)], hash as u32);
+        let mut place = section.start(hash);
+        loop {
+            let entry = section.places[place];
+            if entry.row == VACANT.row {
+                return None;
+            }
+            if entry.hash == hash && is_wanted(entry.row) {
+                return Some(entry.row);
+            }
+            place = section.after(place);
+        }
     }
 
     /// Makes the entry of a row name another.
@@ -72,25 +89,6 @@ impl Index {
             place = section.after(place);
         }
         section.places[place].row = new;
-    }
-
-    /// The rows whose keys may have this hash. Nearly always there is one at most.
-    #[inline]
-    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = RowId> {
-        let (section, hash) = (&self.sections[section_of(hash)], hash as u32);
-        let mut place = section.start(hash);
-        std::iter::from_fn(move || {
-            loop {
-                let entry = section.places[place];
-                if entry.row == VACANT.row {
-                    return None;
-                }
-                place = section.after(place);
-                if entry.hash == hash {
-                    return Some(entry.row);
-                }
-            }
-        })
     }
 
     #[inline]

@@ -16,7 +16,7 @@ use super::generation::Generation;
 use super::generations::Generations;
 use super::handle::{RowHandle, Seen};
 use super::hashed_rows::{Probe, hash_seed};
-use super::prefetch::BURST_KEYS;
+use super::prefetch::{BURST_KEYS, Loads};
 use super::resident::{Resident, ResidentTable};
 use crate::{Fetch, Fetched, Setup, SlotRows};
 
@@ -130,14 +130,19 @@ impl RangeRows {
     ) -> Result<(), Cold> {
         self.cold.take_answers(&mut self.generations);
         let (mut burst, mut index) = (Vec::with_capacity(BURST_KEYS), 0);
+        let mut loads = Loads::new();
         let cold = 'bursts: loop {
             burst.clear();
             let mut has_unresolved = false;
             for (key, handle) in keys.by_ref().take(BURST_KEYS) {
-                let probe = self.prefetch(key, *handle, false);
+                let probe = self.probe(key);
                 has_unresolved |= probe.is_none() && self.generations.seen(*handle).is_none();
                 burst.push((key, handle, probe));
             }
+            for (key, handle, probe) in &burst {
+                self.aim(key, probe, **handle, false, &mut loads);
+            }
+            loads.start();
             if has_unresolved {
                 self.resolve(burst.iter_mut().map(|(key, handle, _)| (*key, &mut **handle)));
             }
@@ -171,21 +176,27 @@ impl RangeRows {
         cold.map_or(Ok(()), |_| Err(Cold { read: index }))
     }
 
-    /// Begins to load what a key will need. Returns its probe, if its table is resident.
+    /// A key's probe, if its table is resident.
     #[inline(always)]
-    fn prefetch<'k>(
+    fn probe<'k>(&self, key: &'k [u8]) -> Option<Probe<'k>> {
+        self.resident(table_of(key))?.prefetch_slot(key);
+        Some(Probe::new(&key[KEY_PREFIX_BYTES..], self.seed))
+    }
+
+    /// Adds what reading or writing a key's row will need.
+    #[inline(always)]
+    fn aim(
         &self,
-        key: &'k [u8],
+        key: &[u8],
+        probe: &Option<Probe>,
         handle: RowHandle,
         is_for_write: bool,
-    ) -> Option<Probe<'k>> {
-        let Some(resident) = self.resident(table_of(key)) else {
-            self.generations.prefetch(key, handle, is_for_write);
-            return None;
-        };
-        let probe = Probe::new(&key[KEY_PREFIX_BYTES..], self.seed);
-        resident.prefetch(key, &probe, handle);
-        Some(probe)
+        loads: &mut Loads,
+    ) {
+        match self.resident(table_of(key)).zip(probe.as_ref()) {
+            Some((resident, probe)) => resident.aim(key, probe, handle, loads),
+            None => self.generations.aim(key, handle, is_for_write, loads),
+        }
     }
 
     /// Makes the handles valid that are not of resident tables.
@@ -236,10 +247,10 @@ impl RangeRows {
         self.cold.take_answers(&mut self.generations);
         self.cold.forget_passing(epoch);
         let (mut burst, mut timer_writes) = (Vec::with_capacity(BURST_KEYS), Vec::new());
-        let mut has_begun = false;
+        let (mut loads, mut has_begun) = (Loads::new(), false);
         loop {
             for (key, handle, row) in rows.by_ref().take(BURST_KEYS) {
-                burst.push((key, handle, row, self.prefetch(key, handle, true)));
+                burst.push((key, handle, row, self.probe(key)));
             }
             if burst.is_empty() {
                 break;
@@ -248,6 +259,10 @@ impl RangeRows {
                 self.generations.begin_writes();
                 self.written = self.written.max(epoch);
             }
+            for (key, handle, _, probe) in &burst {
+                self.aim(key, probe, *handle, true, &mut loads);
+            }
+            loads.start();
             // This needs nothing that is on its way from memory, so it comes first.
             for &(key, _, row, probe) in &burst {
                 let open = &mut self.generations.open;

@@ -11,6 +11,7 @@ use ledgerline_protocol::{Epoch, Scan};
 
 use super::handle::RowHandle;
 use super::hashed_rows::Probe;
+use super::prefetch::{Loads, prefetch};
 use super::slot_rows::{Form, SlotRows};
 
 /// A slot that is not ordered is copied whole when it grows, and an epoch waits for that.
@@ -96,10 +97,17 @@ impl Resident {
         &self.slots[usize::from(slot - self.first_slot)]
     }
 
+    /// Begins to load the fields of a key's slot. There are too many slots for those to stay cached.
     #[inline(always)]
-    pub fn prefetch(&self, key: &[u8], probe: &Probe, handle: RowHandle) {
+    pub fn prefetch_slot(&self, key: &[u8]) {
+        prefetch(&self.slots, usize::from(slot_of(key) - self.first_slot));
+    }
+
+    /// Adds what finding a key will need.
+    #[inline(always)]
+    pub fn aim(&self, key: &[u8], probe: &Probe, handle: RowHandle, loads: &mut Loads) {
         if let Form::Hashed(rows) = &self.slot(slot_of(key)).0 {
-            rows.prefetch(probe, handle.place());
+            rows.aim(probe, handle.place(), loads);
         }
     }
 

@@ -57,7 +57,7 @@ pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
 pub use outputs::{ExpiringRows, SortedStore};
 pub use owner::rows::{
-    Changes, Cold, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_SLOT_BYTES, Merge,
+    Asker, Changes, Cold, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_SLOT_BYTES, Merge,
     PinnedScan, RangeRows, ResidentTable, RowHandle, SlotCopies, SlotRows, most_resident_row_bytes,
 };
 pub use part::{Part, SetAside};

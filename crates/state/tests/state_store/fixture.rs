@@ -44,6 +44,12 @@ impl Event for Nothing {
     }
 }
 
+/// Its only table is ordered.
+pub fn ordered_application() -> Application {
+    let table = Table::<(u8, u64), Row>::new("lines", &["parent", "id"]).ordered_under(1);
+    Application::builder("sample", 1).stream::<Nothing>("events", 1).table(table).build().unwrap()
+}
+
 pub fn application(name: &'static str) -> Application {
     let table = |name| Table::<u64, Row>::new(name, &["id"]);
     let builder = Application::builder(name, 1).stream::<Nothing>("events", 1);

@@ -4,6 +4,7 @@ mod cache;
 mod filter;
 mod fixture;
 mod folder;
+mod ordered;
 mod resident;
 mod scratch;
 #[cfg(target_os = "linux")]

@@ -95,6 +95,11 @@ impl Fetched {
         self.rows.len()
     }
 
+    /// The page, if it answers a scan.
+    pub fn page(&self) -> Option<&[u8]> {
+        matches!(self.purpose, Purpose::Page(..)).then_some(&self.rows)
+    }
+
     /// The rows pushed so far.
     pub fn rows(&self) -> impl Iterator<Item = Option<&[u8]>> {
         let mut reader = Reader(&self.rows);

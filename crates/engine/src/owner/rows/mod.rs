@@ -58,8 +58,8 @@ pub use self::range::{Cold, RangeRows};
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, most_resident_row_bytes,
 };
-pub(crate) use self::scan::{Asker, Page};
-pub use self::scan::{Merge, PinnedScan};
+pub(crate) use self::scan::Page;
+pub use self::scan::{Asker, Merge, PinnedScan};
 pub use self::slot_rows::SlotRows;
 use crate::context::Context;
 use crate::timers::Timers;

@@ -28,8 +28,10 @@ type Run<'a> = Box<dyn Iterator<Item = Row<'a>> + 'a>;
 
 /// Whom a scan is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Asker {
+pub enum Asker {
+    /// A client reads a page.
     Client,
+    /// Events look rows up. A rising scan then runs on to the first row after its end.
     Round,
 }
 
@@ -66,8 +68,8 @@ impl fmt::Debug for PinnedScan {
 
 impl RangeRows {
     /// Scans the rows as they are now. Each scan has an index of the asker's choice. Returns the pages
-    /// that are at hand, and the others come from [`Rows::fill`](super::Rows::fill).
-    pub(crate) fn scan(
+    /// that are at hand, and the others come from the state store.
+    pub fn scan(
         &mut self,
         (epoch, time): (Epoch, LedgerTime),
         asker: Asker,

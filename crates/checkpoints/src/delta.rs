@@ -1,106 +1,114 @@
-//! Sorting rows. Slots are hashes, so bucketing by table and slot leaves small, even buckets that
-//! sort inside the processor's cache, by comparing integers.
+//! A shard's writes between two checkpoints. They are sorted only where something needs that: at the
+//! replica that uploads them, and for the tables in RocksDB.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::convert::Infallible;
 use std::iter::from_fn;
+use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::{Changes, Spill};
-use ledgerline_protocol::Spillable;
+use ledgerline_protocol::saved::{Row, put_row, row_bytes, rows_in};
+use ledgerline_protocol::{Epoch, SavedChanges, Spillable, TableChanges};
 use ledgerline_support::background;
-use parking_lot::Mutex;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::SlotSorter;
-use super::row_file::{Row, put_row, row_bytes, rows_in};
+use super::sorter::RangeSorter;
 
-const SPILLED_PIECE_BYTES: usize = 4 << 20;
+/// About the size of a piece of sorted rows.
+const PIECE_BYTES: usize = 4 << 20;
 /// About the memory that sorting rows takes, if they are too large to sort all at once.
 const RUN_BYTES: usize = 24 << 20;
+/// The distinct keys of a table are counted among about this many of its writes.
+const SAMPLED_WRITES: usize = 20_000;
 
-/// The rows that one shard changed between two checkpoints, in key order.
+/// The rows that one shard changed between two checkpoints.
 pub struct Delta {
-    /// Encoded rows by table, in consecutive pieces.
-    tables: Vec<Vec<Spillable>>,
-    rows: usize,
-    digest: u64,
+    /// By table, and then by slots.
+    sections: Vec<Section>,
+    write_sum: u64,
     /// Where the pieces are, if they were too large for memory.
     spill: Spill,
 }
 
+/// One table's writes in one range of slots.
+pub(super) struct Section {
+    slots: Range<u16>,
+    changes: TableChanges,
+    sorted: OnceLock<Sorted>,
+}
+
+/// The last write of each key, in key order.
+#[derive(Default)]
+struct Sorted {
+    pieces: Vec<Spillable>,
+    rows: usize,
+}
+
 impl Delta {
-    /// Copies and sorts `changes`, and keeps only the last of each key. Apart from that, the order
-    /// that they come in has no effect.
-    pub fn new<'a>(changes: impl IntoIterator<Item = Row<'a>>) -> Self {
-        let changes = Vec::from_iter(changes);
-        Self::of_ranges([changes.iter().copied()], 1)
+    /// Copies some writes. The last of each key counts.
+    pub fn new<'a>(writes: impl IntoIterator<Item = Row<'a>>) -> Self {
+        Self::of_ranges([SavedChanges::of(Epoch(0), writes)])
     }
 
-    /// The same for changes that come in separate ranges of slots, which some threads share.
-    pub fn of_ranges<'a, R: Iterator<Item = Row<'a>> + Clone + Send>(
-        ranges: impl IntoIterator<Item = R, IntoIter: Send>,
-        threads: usize,
-    ) -> Self {
-        let all = Mutex::new((Vec::<Spillable>::new(), 0));
-        let Ok(()) = background::share(threads, ranges, |changes| {
-            let (buckets, count) = sort(changes);
-            let (all, rows) = &mut *all.lock();
-            all.resize(all.len().max(buckets.len()), Spillable::default());
-            for (place, bucket) in all.iter_mut().zip(buckets).filter(|it| !it.1.is_empty()) {
-                assert!(place.is_empty(), "a slot is in one range");
-                *place = bucket.into();
-            }
-            *rows += count;
-            Ok::<(), Infallible>(())
-        });
-        let ((buckets, rows), mut hasher) = (all.into_inner(), Xxh3::new());
-        buckets.iter().for_each(|bucket| bucket.read(|rows| hasher.update(rows)));
-        let tables = buckets.chunks(SLOTS.into()).map(Vec::from).collect();
-        Self { tables, rows, digest: hasher.digest(), spill: Spill::default() }
-    }
-
-    /// Sorts what a replica has written, on some threads if it fits in memory.
-    pub fn of(changes: &Changes, threads: usize) -> Self {
-        match changes.have_spilled() {
-            false => Self::of_ranges(changes.by_range(), threads),
-            true => {
-                let delta = Self::spilled(changes.iter(), &changes.spill);
-                changes.check();
-                delta
+    /// Takes the writes of ranges of slots that don't overlap. It copies no row.
+    pub fn of_ranges(ranges: impl IntoIterator<Item = SavedChanges>) -> Self {
+        let (mut sections, mut write_sum) = (Vec::new(), 0u64);
+        for SavedChanges { slots, tables } in ranges {
+            for changes in tables {
+                write_sum = write_sum.wrapping_add(changes.write_sum);
+                sections.push(Section { slots: slots.clone(), changes, sorted: OnceLock::new() });
             }
         }
+        sections.retain(|section| section.changes.writes > 0);
+        sections.sort_by_key(|section| (section.table(), section.slots.start));
+        Self { sections, write_sum, spill: Spill::default() }
+    }
+
+    /// Takes what a replica has written. If that is too large for memory, it is sorted at once.
+    pub fn of(changes: &Changes) -> Self {
+        let whole = Self::of_ranges(changes.ranges());
+        if !changes.have_spilled() {
+            return whole;
+        }
+        let blocks = whole.sections.iter().flat_map(|section| &section.changes.blocks);
+        let writes = blocks.flat_map(|block| {
+            changes.spill.note_reading(block.len());
+            block.items(rows_in)
+        });
+        Self { write_sum: whole.write_sum, ..Self::spilled(writes, &changes.spill) }
     }
 
     /// As [`Delta::new`], for rows that are too large for memory. It sorts them run by run.
-    pub fn spilled<'a>(changes: impl IntoIterator<Item = Row<'a>>, spill: &Spill) -> Self {
-        let (mut changes, mut runs) = (changes.into_iter().peekable(), Vec::new());
-        while changes.peek().is_some() {
+    pub fn spilled<'a>(writes: impl IntoIterator<Item = Row<'a>>, spill: &Spill) -> Self {
+        let (mut writes, mut runs) = (writes.into_iter().peekable(), Vec::new());
+        while writes.peek().is_some() {
             let mut bytes = 0;
             let mut fits = |&(key, value): &Row| {
                 let fits = bytes < RUN_BYTES;
                 bytes += row_bytes(key, value) + size_of::<Row>();
                 fits
             };
-            runs.push(Self::merged([&Self::new(from_fn(|| changes.next_if(&mut fits)))], spill));
+            runs.push(Self::merged([&Self::new(from_fn(|| writes.next_if(&mut fits)))], spill));
         }
         Self::merged(&runs, spill)
     }
 
     /// Merges deltas, of which later ones win, and hands the result to `spill` piece by piece.
     pub fn merged<'a>(deltas: impl IntoIterator<Item = &'a Delta>, spill: &Spill) -> Self {
-        let mut runs: Vec<_> = deltas.into_iter().map(Delta::rows).collect();
-        let count = runs.len();
+        let deltas = Vec::from_iter(deltas);
+        let write_sum = deltas.iter().map(|delta| delta.write_sum).fold(0, u64::wrapping_add);
+        let mut runs = Vec::from_iter(deltas.iter().map(|delta| delta.rows()));
         let mut head_of = |run: usize| runs[run].next().map(|(key, row)| (Reverse(key), run, row));
-        let mut heads: BinaryHeap<_> = (0..count).filter_map(&mut head_of).collect();
-        let (mut tables, mut hasher, mut piece) = (Vec::new(), Xxh3::new(), Vec::new());
-        let mut rows = 0;
+        let mut heads: BinaryHeap<_> = (0..deltas.len()).filter_map(&mut head_of).collect();
+        let (mut sections, mut sorted, mut piece) = (Vec::new(), Sorted::default(), Vec::new());
         while let Some(&(Reverse(key), _, value)) = heads.peek() {
             put_row(&mut piece, key, value);
-            rows += 1;
+            sorted.rows += 1;
             while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0 == key) {
                 match head_of(head.1) {
                     Some(next) => *head = next,
@@ -109,30 +117,46 @@ impl Delta {
             }
             let table = table_of(key);
             let ends_table = heads.peek().is_none_or(|next| table_of(next.0.0) != table);
-            if ends_table || piece.len() >= SPILLED_PIECE_BYTES {
-                hasher.update(&piece);
-                tables.resize_with(usize::from(table.0) + 1, Vec::new);
-                tables[usize::from(table.0)].push(spill.keep(Bytes::copy_from_slice(&piece)));
+            if ends_table || piece.len() >= PIECE_BYTES {
+                sorted.pieces.push(spill.keep(Bytes::copy_from_slice(&piece)));
                 piece.clear();
             }
+            if ends_table {
+                sections.push(Section::of_sorted(table, std::mem::take(&mut sorted)));
+            }
         }
-        Self { tables, rows, digest: hasher.digest(), spill: spill.clone() }
-    }
-
-    /// Every row, in key order.
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        self.tables().flat_map(|table| self.rows_of(table))
+        Self { sections, write_sum, spill: spill.clone() }
     }
 
     /// The tables that have changed rows, in order.
     pub fn tables(&self) -> impl Iterator<Item = TableId> + '_ {
-        let numbered = (0..=u8::MAX).map(TableId).zip(&self.tables);
-        numbered.filter(|(_, slots)| slots.iter().any(|rows| !rows.is_empty())).map(|(id, _)| id)
+        self.by_table().map(|sections| sections[0].table())
     }
 
-    /// One table's rows, in key order.
+    /// One table's writes as they were made, range by range. Reading them sorts nothing.
+    pub fn changes_of(&self, table: TableId) -> impl Iterator<Item = &TableChanges> {
+        self.sections_of(table).iter().map(|section| &section.changes)
+    }
+
+    /// Sorts these tables on some threads, and keeps the sorted copy. Reading their rows would sort
+    /// them too, but on one thread.
+    pub fn sort(&self, tables: &[TableId], threads: usize) {
+        let due = self.sections.iter().filter(|section| tables.contains(&section.table()));
+        let due = Vec::from_iter(due.filter(|section| section.sorted.get().is_none()));
+        let Ok(()) = background::share(threads.min(due.len()), due, |section| {
+            section.sorted();
+            Ok::<(), Infallible>(())
+        });
+    }
+
+    /// The last write of every key, in key order.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.tables().flat_map(|table| self.rows_of(table))
+    }
+
+    /// The same for one table.
     pub fn rows_of(&self, table: TableId) -> impl Iterator<Item = Row<'_>> {
-        self.rows_in(self.tables.get(usize::from(table.0)).map_or(&[], Vec::as_slice))
+        self.pieces_of(table).flat_map(|piece| self.rows_in(std::slice::from_ref(piece)))
     }
 
     /// The rows in some of its pieces.
@@ -150,52 +174,124 @@ impl Delta {
         table: TableId,
         most: usize,
         least_bytes: usize,
-    ) -> impl Iterator<Item = &[Spillable]> {
-        let pieces = self.tables.get(usize::from(table.0)).map_or(&[][..], Vec::as_slice);
+    ) -> Vec<Vec<Spillable>> {
+        let pieces = Vec::from_iter(self.pieces_of(table).cloned());
         let bytes: usize = pieces.iter().map(Spillable::len).sum();
         let shares = (bytes / least_bytes).min(most).max(1);
-        pieces.chunks(pieces.len().div_ceil(shares).max(1))
+        pieces.chunks(pieces.len().div_ceil(shares).max(1)).map(Vec::from).collect()
     }
 
-    /// The number of rows.
+    /// About how many of a table's rows have changed. It sorts nothing, and counts only a sample.
+    pub fn changed_rows(&self, table: TableId) -> usize {
+        let sections = self.sections_of(table);
+        let writes: usize = sections.iter().map(|section| section.changes.writes).sum();
+        let slots: usize = sections.iter().map(|section| section.slots.len()).sum();
+        let sampled_slots = (slots * SAMPLED_WRITES).div_ceil(writes.max(1)).min(slots);
+        let (mut hashes, mut left) = (Vec::new(), sampled_slots);
+        for section in sections {
+            let end = section.slots.start + left.min(section.slots.len()) as u16;
+            left -= usize::from(end - section.slots.start);
+            let sampled = section.changes.iter().filter(|(key, _)| slot_of(key) < end);
+            hashes.extend(sampled.map(|(key, _)| xxh3_64(key)).take(8 * SAMPLED_WRITES));
+            if left == 0 {
+                break;
+            }
+        }
+        hashes.sort_unstable();
+        hashes.dedup();
+        // The writes of an ordered table may all lie in slots that were not sampled.
+        if hashes.is_empty() { writes } else { writes.min(hashes.len() * slots / sampled_slots) }
+    }
+
+    /// The number of writes, of which several may be to one key.
     pub fn len(&self) -> usize {
-        self.rows
+        self.sections.iter().map(|section| section.changes.writes).sum()
     }
 
-    /// About the size of the rows.
+    /// Their size.
     pub fn bytes(&self) -> u64 {
-        self.tables.iter().flatten().map(|slot| slot.len() as u64).sum()
+        self.sections.iter().map(|section| section.changes.bytes()).sum()
     }
 
     /// Whether nothing changed.
     pub fn is_empty(&self) -> bool {
-        self.rows == 0
+        self.sections.is_empty()
     }
 
-    /// A hash of the rows, the same on every replica however the files are cut or compressed.
-    pub fn digest(&self) -> u64 {
-        self.digest
+    /// The sum of all tables' [`TableChanges::write_sum`], which is the same on every replica.
+    pub fn write_sum(&self) -> u64 {
+        self.write_sum
+    }
+
+    /// A hash of the sorted rows, which the parts of earlier releases have in place of that sum.
+    pub(super) fn hash_of_rows(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        for piece in self.tables().flat_map(|table| self.pieces_of(table)) {
+            piece.read(|rows| hasher.update(rows));
+        }
+        hasher.digest()
+    }
+
+    /// Groups the sections into runs of one table, each with `least_bytes` of writes if there are so many.
+    pub(super) fn runs(&self, least_bytes: u64) -> impl Iterator<Item = &[Section]> {
+        self.by_table().flat_map(move |sections| {
+            let bytes: u64 = sections.iter().map(|section| section.changes.bytes()).sum();
+            sections.chunks(sections.len().div_ceil((bytes / least_bytes).max(1) as usize))
+        })
+    }
+
+    /// Visits a section's sorted rows, some at a time and encoded. It keeps no sorted copy.
+    pub(super) fn visit<E>(
+        &self,
+        section: &Section,
+        sorter: &mut RangeSorter,
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        match section.sorted.get() {
+            None => sorter.sort(&section.slots, &section.changes, |_, rows, _| visit(rows)),
+            Some(sorted) => sorted.pieces.iter().try_for_each(|piece| {
+                self.spill.note_reading(piece.len());
+                piece.read(&mut visit)
+            }),
+        }
+    }
+
+    fn by_table(&self) -> impl Iterator<Item = &[Section]> {
+        self.sections.chunk_by(|left, right| left.table() == right.table())
+    }
+
+    fn sections_of(&self, table: TableId) -> &[Section] {
+        self.by_table().find(|sections| sections[0].table() == table).unwrap_or_default()
+    }
+
+    fn pieces_of(&self, table: TableId) -> impl Iterator<Item = &Spillable> {
+        let sections = self.sections_of(table).iter();
+        sections.flat_map(|section| &section.sorted().pieces)
     }
 }
 
-/// Returns the sorted rows of each table and slot, and their number. It makes three passes.
-fn sort<'a>(changes: impl Iterator<Item = Row<'a>> + Clone) -> (Vec<Vec<u8>>, usize) {
-    let bucket_of =
-        |key: &[u8]| usize::from(table_of(key).0) * usize::from(SLOTS) + usize::from(slot_of(key));
-    // Growing the buckets would cost as much as sorting them.
-    let mut sizes: Vec<usize> = Vec::new();
-    changes.clone().for_each(|(key, value)| {
-        let bucket = bucket_of(key);
-        if bucket >= sizes.len() {
-            sizes.resize((bucket + 1).next_multiple_of(SLOTS.into()), 0);
-        }
-        sizes[bucket] += row_bytes(key, value);
-    });
-    let mut buckets: Vec<Vec<u8>> = sizes.into_iter().map(Vec::with_capacity).collect();
-    changes.for_each(|(key, value)| put_row(&mut buckets[bucket_of(key)], key, value));
-    let (mut sorter, mut rows) = (SlotSorter::default(), 0);
-    for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
-        rows += sorter.sort_keeping_last(bucket).expect("the bucket holds only rows");
+impl Section {
+    fn of_sorted(table: TableId, sorted: Sorted) -> Section {
+        let (writes, blocks) = (sorted.rows, sorted.pieces.clone());
+        let changes = TableChanges { writes, blocks, ..TableChanges::new(table) };
+        Section { slots: 0..SLOTS, changes, sorted: sorted.into() }
     }
-    (buckets, rows)
+
+    pub fn table(&self) -> TableId {
+        self.changes.table
+    }
+
+    fn sorted(&self) -> &Sorted {
+        self.sorted.get_or_init(|| {
+            let mut sorted = Sorted::default();
+            let keep = |bucket: &mut Vec<u8>, rows: &[u8], count| {
+                rows.clone_into(bucket);
+                sorted.pieces.push(std::mem::take(bucket).into());
+                sorted.rows += count;
+                Ok::<(), Infallible>(())
+            };
+            let Ok(()) = RangeSorter::default().sort(&self.slots, &self.changes, keep);
+            sorted
+        })
+    }
 }

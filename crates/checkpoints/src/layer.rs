@@ -185,6 +185,17 @@ impl LayerWriter {
         if self.writer.is_full() { self.end_file() } else { Ok(()) }
     }
 
+    /// Adds rows that are encoded already.
+    pub(super) fn push_encoded(&mut self, mut rows: &[u8]) -> Result<()> {
+        while !rows.is_empty() {
+            self.writer.push_some(&mut rows);
+            if self.writer.is_full() {
+                self.end_file()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the table's files, which may still be on their way, and is ready for another table.
     pub(super) fn end_table(&mut self) -> Result<Vec<RowFile>> {
         self.end_file()?;

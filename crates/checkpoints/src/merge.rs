@@ -38,9 +38,11 @@ const LARGE_DELTAS_FACTOR: usize = 16;
 /// or fail, above all if checkpoints are frequent, so they are merged this many at a time.
 const MOST_LAYERS: usize = 300;
 /// A base is rewritten sooner, because its overwritten rows are most of the wasted space.
-const USUAL: Growth = Growth { layer: 5.0, base: 1.75 };
+const USUAL: Growth = Growth { layer: 5.0, base: 1.75, huge: 1.0 };
 /// For layers whose merging would drop few rows, and so only save a reader requests.
-const PATIENT: Growth = Growth { layer: 10.0, base: 10.0 };
+const PATIENT: Growth = Growth { layer: 10.0, base: 10.0, huge: 3.0 };
+/// A reader's requests for a layer of this size are full, so merging saves it next to nothing.
+const HUGE_BYTES: u64 = 128 << 20;
 /// That is fewer than one row in this many.
 const ROWS_PER_DROPPED: u64 = 8;
 /// It is judged by one slot in this many, and by no more rows than these.
@@ -58,6 +60,8 @@ const LONGEST_FILE: Duration = Duration::from_secs(10);
 struct Growth {
     layer: f64,
     base: f64,
+    /// A further factor for a layer of [`HUGE_BYTES`] or more.
+    huge: f64,
 }
 
 /// What a call to [`CheckpointStore::merge_layers`] wrote.
@@ -303,8 +307,9 @@ fn is_delta(layer: &Layer) -> bool {
 fn first_outgrown(layers: &[Layer], growth: Growth) -> usize {
     let (mut first, mut newer_bytes) = (0, 0);
     for (index, layer) in layers.iter().enumerate().rev() {
-        let growth = if layer.name.from.is_none() { growth.base } else { growth.layer };
-        let is_outgrown = newer_bytes as f64 >= growth * layer.bytes as f64;
+        let usual = if layer.name.from.is_none() { growth.base } else { growth.layer };
+        let factor = if layer.bytes >= HUGE_BYTES { usual * growth.huge } else { usual };
+        let is_outgrown = newer_bytes as f64 >= factor * layer.bytes as f64;
         if is_delta(layer) || layer.bytes <= SMALL_BYTES || is_outgrown {
             first = index;
         }

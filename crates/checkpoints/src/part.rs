@@ -28,6 +28,7 @@ use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::outbox::Parcel;
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
+use super::sorter::RangeSorter;
 use super::topics::{Catalog, TopicsFile, digest_topics};
 use super::{
     CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, TOPICS, document,
@@ -35,6 +36,8 @@ use super::{
 
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;
+/// Threads share a table's writes in runs of this size or more. Each run has files of its own.
+const LEAST_RUN_BYTES: u64 = 32 << 20;
 
 /// One shard's share of a checkpoint, ready for the checkpoint store. Cloning is cheap.
 #[derive(Clone)]
@@ -71,8 +74,8 @@ pub struct OnDisk {
 }
 
 impl SortedPart {
-    /// Sorts a part's rows on some threads. That keeps them busy for a while.
-    pub fn new(part: &Part, threads: usize) -> Self {
+    /// Takes a replica's part. This blocks, above all if its rows are too large for memory.
+    pub fn new(part: &Part) -> Self {
         Self {
             epoch: part.epoch,
             previous: part.previous,
@@ -82,7 +85,7 @@ impl SortedPart {
             keys: part.keys.clone(),
             topics: part.topics.clone(),
             build: part.build,
-            delta: Arc::new(Delta::of(&part.rows, threads)),
+            delta: Arc::new(Delta::of(&part.rows)),
             on_disk: None,
         }
     }
@@ -92,7 +95,8 @@ impl SortedPart {
         let summarize = || Summary {
             previous: self.previous,
             lanes: self.lanes.clone(),
-            rows_digest: self.delta.digest(),
+            rows_digest: None,
+            write_sum: Some(self.delta.write_sum()),
             results_digest: digest_results(&self.results),
             keys_digest: digest_keys(&self.keys),
             topics_digest: self.topics.as_deref().map(digest_topics),
@@ -131,7 +135,11 @@ impl PartRecord {
 struct Summary {
     previous: Epoch,
     lanes: Vec<LaneState>,
-    rows_digest: u64,
+    /// Parts of earlier releases have this [hash](Delta::hash_of_rows), and no sum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rows_digest: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    write_sum: Option<u64>,
     results_digest: u64,
     keys_digest: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -140,9 +148,10 @@ struct Summary {
 
 impl Summary {
     fn difference(&self, other: &Summary) -> Option<&'static str> {
+        let rows = |summary: &Summary| (summary.rows_digest, summary.write_sum);
         let checks = [
             (self.lanes != other.lanes, "where their lanes stand"),
-            (self.rows_digest != other.rows_digest, "the changed rows"),
+            (rows(self) != rows(other), "the changed rows"),
             (self.results_digest != other.results_digest, "the results"),
             (self.keys_digest != other.keys_digest, "the keys of posted requests"),
             (self.topics_digest != other.topics_digest, "the producers of topics"),
@@ -229,7 +238,7 @@ impl CheckpointStore {
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part.previous, part.epoch);
         let path = name.index_path();
         let summarized = part.clone();
-        let summary = spawn_blocking(move || summarized.summary()).await;
+        let mut summary = spawn_blocking(move || summarized.summary()).await;
         let first: PartRecord = match self.objects.find(&path).await {
             Ok(Some(first)) => first,
             Err(error) if !error.is_damage() => return Err(error),
@@ -254,6 +263,12 @@ impl CheckpointStore {
                 self.objects.decode(&path, &self.objects.create(&path, own).await?)?
             }
         };
+        if first.summary.write_sum.is_none() {
+            // A part that is set aside has no rows at hand. Its receipts have vouched for them.
+            let delta = part.on_disk.is_none().then(|| part.delta.clone());
+            let hash = spawn_blocking(move || delta.map(|delta| delta.hash_of_rows())).await;
+            (summary.rows_digest, summary.write_sum) = (hash.or(first.summary.rows_digest), None);
+        }
         if let Some(what) = first.summary.difference(&summary) {
             let SortedPart { epoch, previous, build, .. } = *part;
             if build.is_none() || build != first.build {
@@ -407,12 +422,13 @@ fn write(
         |it: &Results| part.topics.is_some() && PartitionId::of_output(it.partition).is_some();
     let unshelved = part.results.iter().filter(|it| it.partition.is_posted() || !is_shelved(it));
     let unshelved = Vec::from_iter(unshelved.cloned());
-    // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
-    let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
+    // Each thread takes the results, or a run of rows, at a time. So the files don't depend on the threads.
+    let tasks = Mutex::new(iter::once(None).chain(part.delta.runs(LEAST_RUN_BYTES).map(Some)));
     background::share(*threads, 0..*threads, |_| {
         let mut writer = LayerWriter::new(objects, name.clone());
+        let mut sorter = RangeSorter::default();
         for task in iter::from_fn(|| tasks.lock().next()) {
-            let Some(table) = task else {
+            let Some(run) = task else {
                 // Without keys there is no request to answer again.
                 let keep = |path: &str, file: &[u8]| {
                     if !part.keys.is_empty() {
@@ -425,16 +441,17 @@ fn write(
                 (record.results, record.keys) = (results, keys);
                 continue;
             };
-            for (key, value) in part.delta.rows_of(table) {
-                writer.push(key, value)?;
+            for section in run {
+                part.delta.visit(section, &mut sorter, |rows| writer.push_encoded(rows))?;
             }
+            let table = run[0].table();
             let files = writer.end_table()?;
             record.lock().files.extend(files.into_iter().map(|file| (table.0, file)));
         }
         writer.uploads.finish()
     })?;
     let mut record = record.into_inner();
-    record.files.sort_by_key(|(table, _)| *table);
+    record.files.sort_by_key(|(table, file)| (*table, file.slots.start));
     if let Some(parcel) = &objects.parcel {
         parcel.results.get_or_init(|| record.results.clone());
     }

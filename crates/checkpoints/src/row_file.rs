@@ -159,6 +159,23 @@ impl RowFileWriter {
         }
     }
 
+    /// Takes rows off the front of `encoded`, up to the end of a block. That copies them all at once.
+    pub fn push_some(&mut self, encoded: &mut &[u8]) {
+        let (all, room_bytes) = (*encoded, BLOCK_BYTES - self.block.len());
+        let (mut rest, mut starts_block) = (all, self.block.is_empty());
+        while !rest.is_empty() && all.len() - rest.len() < room_bytes {
+            self.last_slot = slot_of(take_row(&mut rest).expect("it is given only rows").0);
+            if std::mem::take(&mut starts_block) {
+                self.block_first_slot = self.last_slot;
+            }
+        }
+        self.block.extend_from_slice(&all[..all.len() - rest.len()]);
+        *encoded = rest;
+        if self.block.len() >= BLOCK_BYTES {
+            self.end_block();
+        }
+    }
+
     /// Whether it is time to [`Self::take_file`].
     #[inline]
     pub fn is_full(&self) -> bool {

@@ -2,9 +2,13 @@
 
 use std::ops::Range;
 
-use ledgerline_api::erased::KEY_PREFIX_BYTES;
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
+use ledgerline_protocol::TableChanges;
 
 use super::row_file::{leading_bytes, rows_in, take_row};
+
+/// A bucket grows by at least a few rows at a time.
+const LEAST_GROWTH_BYTES: usize = 256;
 
 /// Puts some rows in the order of their keys, and leaves out all but the last row of each key.
 ///
@@ -65,14 +69,6 @@ impl SlotSorter {
         keys.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0].to_vec())
     }
 
-    /// Sorts encoded rows, keeps the last of each key, and returns how many that leaves. `None` if
-    /// there is anything but rows.
-    pub fn sort_keeping_last(&mut self, rows: &mut Vec<u8>) -> Option<usize> {
-        let count = self.copy_sorted(rows)?;
-        rows.clone_from(&self.sorted);
-        Some(count)
-    }
-
     /// Copies the last row of each key to `sorted`, and returns their number.
     fn copy_sorted(&mut self, rows: &[u8]) -> Option<usize> {
         let SlotSorter { places, order, sorted } = self;
@@ -94,5 +90,56 @@ impl SlotSorter {
             sorted.extend_from_slice(&rows[places[index as usize][0].clone()]);
         }
         Some(order.len())
+    }
+}
+
+/// Reusable buffers for sorting one table's writes in a range of slots. Slots are hashes, so bucketing
+/// by slot leaves small, even buckets that sort inside the processor's cache.
+#[derive(Default)]
+pub(super) struct RangeSorter {
+    buckets: Vec<Vec<u8>>,
+    slot_sorter: SlotSorter,
+}
+
+impl RangeSorter {
+    /// Calls `visit` for each slot that has writes, in order. It gets the slot's bucket, which it may
+    /// take, the last row of each key in key order, and their number.
+    pub fn sort<E>(
+        &mut self,
+        slots: &Range<u16>,
+        changes: &TableChanges,
+        mut visit: impl FnMut(&mut Vec<u8>, &[u8], usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let RangeSorter { buckets, slot_sorter } = self;
+        // Growing the buckets would cost as much as sorting them.
+        let usual_bytes = changes.bytes() as usize / slots.len() / 8 * 9;
+        buckets.resize_with(slots.len(), Vec::new);
+        for bucket in buckets.iter_mut() {
+            bucket.clear();
+            // Another table may have had one huge slot.
+            if bucket.capacity() > 4 * usual_bytes.max(LEAST_GROWTH_BYTES) {
+                *bucket = Vec::new();
+            }
+        }
+        for block in &changes.blocks {
+            block.read(|mut rest| {
+                while !rest.is_empty() {
+                    let before = rest;
+                    let (key, _) = take_row(&mut rest).expect("a block holds only rows");
+                    let row = &before[..before.len() - rest.len()];
+                    let bucket = &mut buckets[usize::from(slot_of(key) - slots.start)];
+                    if bucket.capacity() - bucket.len() < row.len() {
+                        let bytes = usual_bytes.saturating_sub(bucket.len()).max(bucket.len() / 2);
+                        bucket.reserve_exact(bytes.max(row.len()).max(LEAST_GROWTH_BYTES));
+                    }
+                    bucket.extend_from_slice(row);
+                }
+            });
+        }
+        for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
+            let count = slot_sorter.copy_sorted(bucket).expect("the bucket holds only rows");
+            visit(bucket, &slot_sorter.sorted, count)?;
+        }
+        Ok(())
     }
 }

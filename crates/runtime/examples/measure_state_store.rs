@@ -160,7 +160,10 @@ impl Rows {
     fn sorted(&self) -> Delta {
         let mut rest = &self.bytes[..];
         let mut take = |bytes: u8| rest.split_off(..bytes.into()).expect("it was pushed");
-        Delta::new(self.lengths.iter().map(|&(key, value)| (take(key), Some(take(value)))))
+        let delta =
+            Delta::new(self.lengths.iter().map(|&(key, value)| (take(key), Some(take(value)))));
+        delta.sort(&Vec::from_iter(delta.tables()), 1);
+        delta
     }
 }
 

@@ -71,6 +71,25 @@ impl Writer {
         Ok(())
     }
 
+    /// Whether the engine has a table's only rows, so that [`Self::note_changes`] will likely do.
+    pub fn is_left_to_engine(&self, table: TableId) -> bool {
+        let resident = self.store.tables.residents.of(table);
+        let status = *resident.status.lock();
+        status.is_in_engine && !status.is_leaving && !resident.is_stored()
+    }
+
+    /// Stands for [`Self::change`] if the engine has the table's only rows, and so has the changes of
+    /// so many `rows` already. Returns false, and does nothing, if it does not.
+    pub fn note_changes(&self, table: TableId, rows: usize) -> Result<bool> {
+        let resident = self.store.tables.residents.of(table);
+        let (_unmoved, _turn) = (resident.moving.read(), self.turn()?);
+        let is_left_to_engine = self.is_left_to_engine(table);
+        if is_left_to_engine {
+            resident.count_changes(rows);
+        }
+        Ok(is_left_to_engine)
+    }
+
     /// Applies changes to one table, given in key order, and keeps the cache warm. `rows` is called
     /// several times. `None` deletes a row.
     pub fn change<'a, I>(&self, table: TableId, rows: impl Fn() -> I) -> Result<()>

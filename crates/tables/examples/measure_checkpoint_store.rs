@@ -76,10 +76,12 @@ fn time_delta(checkpoint_store: &CheckpointStore, table: &TableSchema, one_in: u
     // As in a replica, the rows lie next to each other in memory, in no order.
     sample.shuffle(&mut rand::rng());
     let bytes: Vec<u8> = sample.iter().flat_map(|(row, _)| row).copied().collect();
-    let (mut rest, count, start) = (&bytes[..], sample.len() as u128, Instant::now());
+    let (mut rest, count) = (&bytes[..], sample.len() as u128);
     let delta = Arc::new(Delta::new(sample.iter().filter_map(|(row, key_bytes)| {
         rest.split_off(..row.len()).map(|row| (&row[..*key_bytes], Some(&row[*key_bytes..])))
     })));
+    let start = Instant::now();
+    delta.sort(&[table.id()], 1);
     let sort_ns = start.elapsed().as_nanos() / count;
 
     let (previous, lanes, start) = (newest.epoch(), newest.checkpoint.lanes, Instant::now());

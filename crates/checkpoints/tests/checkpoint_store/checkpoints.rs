@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_checkpoints::{CheckpointStoreError, Delta, KnownResults};
+use ledgerline_checkpoints::{CheckpointStoreError, Delta, Files, KnownResults, put_row};
 use ledgerline_protocol::{Epoch, ShardId};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -15,7 +15,7 @@ use crate::ledger::*;
 
 proptest! {
     #[test]
-    fn a_delta_is_sorted_and_its_digest_ignores_the_order_of_changes(
+    fn a_delta_is_sorted_and_its_sum_ignores_the_order_of_changes(
         changes in btree_map(
             (0..3u8, 0..2u8, vec(0..2u8, 0..12)).prop_map(|(t, s, key)| [vec![t, 0, s], key].concat()),
             prop::option::of(vec(any::<u8>(), 0..200)),
@@ -25,7 +25,7 @@ proptest! {
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let (forwards, backwards) = (Delta::new(rows.clone()), Delta::new(rows.clone().rev()));
         prop_assert!(backwards.rows().eq(rows));
-        prop_assert_eq!(forwards.digest(), backwards.digest());
+        prop_assert_eq!(forwards.write_sum(), backwards.write_sum());
     }
 
     #[test]
@@ -42,13 +42,14 @@ proptest! {
     ) {
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let last: BTreeMap<_, _> = rows.clone().collect();
-        let digest = Delta::new(last.clone()).digest();
+        let write_sum = Delta::new(rows.clone()).write_sum();
         let (all, spill) = (Vec::from_iter(rows.clone()), Default::default());
         let runs: Vec<_> = all.chunks(40).map(|run| Delta::new(run.iter().copied())).collect();
         let merged = Delta::merged(&runs, &spill);
         for delta in [Delta::new(rows.clone()), Delta::spilled(rows, &spill), merged] {
             prop_assert!(delta.rows().eq(last.clone()));
-            prop_assert_eq!((delta.len(), delta.digest()), (last.len(), digest));
+            let changed_rows: usize = delta.tables().map(|table| delta.changed_rows(table)).sum();
+            prop_assert_eq!((changed_rows, delta.write_sum()), (last.len(), write_sum));
         }
     }
 }
@@ -133,6 +134,29 @@ fn a_replica_that_computed_something_else_is_told_so_and_changes_nothing() {
         let outcome = wait(ledger.checkpoint_store.upload_part(shard, &part));
         assert!(matches!(outcome, Err(CheckpointStoreError::Diverged { .. })), "{outcome:?}");
     }
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_part_that_an_earlier_release_left_is_compared_by_its_rows() {
+    let mut ledger = Ledger::in_folder(2, 4);
+    let changes = ledger.random_changes(50, 20);
+    let (shard, part) = ledger.parts(&changes).remove(0);
+    assert!(!wait(ledger.checkpoint_store.upload_part(shard, &part)).unwrap());
+    let mut sorted = Vec::new();
+    part.delta.rows().for_each(|(key, value)| put_row(&mut sorted, key, value));
+    let files = ledger.checkpoint_store.files();
+    let path = wait(files.list("parts")).unwrap().remove(0).path;
+    let mut record: serde_json::Value = wait(files.read(&path)).unwrap();
+    record["summary"].as_object_mut().unwrap().remove("write_sum").unwrap();
+    record["summary"]["rows_digest"] = xxhash_rust::xxh3::xxh3_64(&sorted).into();
+    wait(files.put(&path, Files::encode(&record))).unwrap();
+
+    let mut other = part.clone();
+    other.delta = Delta::new(part.delta.rows().skip(1)).into();
+    let outcome = wait(ledger.checkpoint_store.upload_part(shard, &other));
+    assert!(matches!(outcome, Err(CheckpointStoreError::Diverged { .. })), "{outcome:?}");
+    ledger.checkpoint(changes);
     ledger.assert_kept_checkpoints_restore();
 }
 

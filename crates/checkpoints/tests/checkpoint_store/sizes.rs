@@ -4,7 +4,7 @@ use std::fs;
 
 use ledgerline_api::erased::{SLOTS, slot_of};
 use ledgerline_checkpoints::{Delta, Merged};
-use ledgerline_protocol::ShardId;
+use ledgerline_protocol::{Epoch, SavedChanges, ShardId};
 use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -72,17 +72,37 @@ fn a_part_is_the_same_however_many_threads_sort_and_upload_it() {
         let changes = ledger.random_changes(3000, 8 << 10);
         let (shard, mut part) = ledger.parts(&changes).remove(0);
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
-        let range = |range| rows.clone().filter(move |(key, _)| slot_of(key) / 512 == range);
-        let delta = Delta::of_ranges((0..SLOTS / 512).map(range), threads);
+        let range = |range: u16| {
+            let slots = range * 512..(range + 1) * 512;
+            let own = rows.clone().filter(|(key, _)| slots.contains(&slot_of(key)));
+            SavedChanges { slots: slots.clone(), ..SavedChanges::of(Epoch(0), own) }
+        };
+        let ranges = || Delta::of_ranges((0..SLOTS / 512).rev().map(range));
+        // The state store may or may not have had a table sorted already.
+        let (delta, unsorted) = (ranges(), ranges());
+        delta.sort(&Vec::from_iter(delta.tables()), threads);
         assert!(delta.rows().eq(rows.clone()) && delta.len() == changes.len());
-        assert_eq!(delta.digest(), part.delta.digest());
-        part.delta = delta.into();
+        assert_eq!(delta.write_sum(), part.delta.write_sum());
+        part.delta = if threads == 2 { delta } else { unsorted }.into();
         let checkpoint_store = ledger.checkpoint_store.with_threads(threads);
         assert!(wait(checkpoint_store.upload_part(shard, &part)).unwrap());
         let files = ["parts", "data"].map(|folder| files_under(&ledger.folder().join(folder)));
         files.concat().iter().map(|file| xxh3_64(&fs::read(file).unwrap())).collect::<Vec<_>>()
     });
     assert!(stored[0].len() >= 5 && stored.iter().all(|files| *files == stored[0]));
+}
+
+#[test]
+fn a_tables_changed_rows_are_estimated_without_their_repeats() {
+    let key = |number: u32| {
+        let slot = (xxh3_64(&number.to_le_bytes()) % u64::from(SLOTS)) as u16;
+        [&[0][..], &slot.to_be_bytes(), &number.to_le_bytes()].concat()
+    };
+    // Half of the writes go to one row.
+    let keys = Vec::from_iter((0..400_000).map(|write| key(write % 2 * (write % 100_000))));
+    let delta = Delta::new(keys.iter().map(|key| (&key[..], None)));
+    let estimate = delta.changed_rows(delta.tables().next().unwrap());
+    assert!((45_000..55_000).contains(&estimate), "{estimate}");
 }
 
 #[test]

@@ -314,13 +314,14 @@ impl Uploader {
             let (mut part, counted) = match unsaved {
                 Unsaved::Part(part, counted) => (part, counted),
                 Unsaved::Flush(rows) => {
-                    flushed.extend(self.flush(rows).await?);
+                    flushed.push(self.flush(rows).await?);
                     continue;
                 }
             };
             let threads =
                 (part.rows.most_rows() / LEAST_ROWS_PER_THREAD).min(self.cores / 4).max(1);
-            let (sorted, delta) = sort(part.clone(), std::mem::take(&mut flushed), threads).await;
+            let earlier = std::mem::take(&mut flushed);
+            let (sorted, delta) = self.prepare(part.clone(), earlier, threads).await;
             let place = self.place(&part);
             let upload = async {
                 self.samples.save_novelties().await;
@@ -361,21 +362,40 @@ impl Uploader {
         Ok(())
     }
 
+    /// Returns the whole part, and those of its rows that the state store lacks. It sorts the tables
+    /// that the state store will need sorted, so that an upload need not sort them too.
+    async fn prepare(
+        &self,
+        part: Part,
+        flushed: Vec<Arc<Delta>>,
+        threads: usize,
+    ) -> (SortedPart, Arc<Delta>) {
+        let writer = self.writer.clone();
+        let prepare = move || {
+            let mut whole = SortedPart::new(&part);
+            let unstored = whole.delta.clone();
+            let stored = unstored.tables().filter(|&table| !writer.is_left_to_engine(table));
+            unstored.sort(&Vec::from_iter(stored), threads);
+            if flushed.iter().any(|delta| !delta.is_empty() || delta.write_sum() != 0) {
+                let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
+                whole.delta = Arc::new(Delta::merged(all, &part.rows.spill));
+            }
+            (whole, unstored)
+        };
+        background::run("sort", prepare).await
+    }
+
     /// Puts rows into the state store ahead of their checkpoint. Until that is stored, a restart
     /// discards the state store.
-    async fn flush(&self, rows: Changes) -> Result<Option<Arc<Delta>>, Failure> {
-        let sort = move || {
-            let (sorted, spill) = (Delta::of(&rows, 1), rows.spill.clone());
-            drop(rows);
-            Delta::merged([&sorted], &spill)
-        };
+    async fn flush(&self, rows: Changes) -> Result<Arc<Delta>, Failure> {
+        let sort = move || Delta::merged([&Delta::of(&rows)], &rows.spill);
         let delta = Arc::new(background::run("sort", sort).await);
         if !delta.is_empty() {
             store(&self.writer, &delta, Stamp::UNCONFIRMED).await?;
             tracing::debug!("flushed rows ahead of their checkpoint");
         }
         self.inputs.send(Input::Flushed);
-        Ok(Some(delta).filter(|delta| !delta.is_empty()))
+        Ok(delta)
     }
 
     /// Returns the stamp of the part's checkpoint, once that is complete. A replica that did not
@@ -438,20 +458,6 @@ impl Uploader {
     }
 }
 
-/// Returns the whole part, and those of its rows that the state store lacks.
-async fn sort(part: Part, flushed: Vec<Arc<Delta>>, threads: usize) -> (SortedPart, Arc<Delta>) {
-    let sort = move || {
-        let mut sorted = SortedPart::new(&part, threads);
-        let unstored = sorted.delta.clone();
-        if !flushed.is_empty() {
-            let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
-            sorted.delta = Arc::new(Delta::merged(all, &part.rows.spill));
-        }
-        (sorted, unstored)
-    };
-    background::run("sort", sort).await
-}
-
 async fn ingest_all(
     writer: Writer,
     mut all: mpsc::UnboundedReceiver<Ingestion>,
@@ -501,16 +507,29 @@ async fn ingest_all(
 /// Puts rows into the state store, which are from the checkpoint that `stamp` names.
 async fn store(writer: &Writer, delta: &Arc<Delta>, stamp: Stamp) -> Result<(), Failure> {
     let threads = (writer.store().resources().cores / 4).max(1);
-    let shares = delta.tables().flat_map(|table| {
-        let shares = delta.shares_of(table, threads.min(MOST_SHARES), LEAST_SHARE_BYTES);
-        shares.map(move |pieces| (table, pieces.to_vec()))
-    });
+    let divide = || {
+        let (writer, delta) = (writer.clone(), delta.clone());
+        background::run("ingest", move || {
+            writer.begin(stamp)?;
+            let mut all = Vec::new();
+            for table in delta.tables() {
+                if !writer.is_left_to_engine(table)
+                    || !writer.note_changes(table, delta.changed_rows(table))?
+                {
+                    let shares =
+                        delta.shares_of(table, threads.min(MOST_SHARES), LEAST_SHARE_BYTES);
+                    all.extend(shares.into_iter().map(|pieces| (table, pieces)));
+                }
+            }
+            Ok::<_, StateStoreError>(all)
+        })
+    };
+    let shares = persist(STORING, divide).await?.into_iter();
     // Only the shares that are still to do are tried again, so that a full disk gets no fuller.
     let left = Arc::new(Mutex::new(BTreeMap::from_iter(shares.enumerate())));
     let attempt = || {
         let (writer, delta, left) = (writer.clone(), delta.clone(), left.clone());
         background::run("ingest", move || {
-            writer.begin(stamp)?;
             let shares = left.lock().clone();
             background::share(threads.min(shares.len()), shares, |(number, (table, pieces))| {
                 writer.change(table, || delta.rows_in(&pieces))?;

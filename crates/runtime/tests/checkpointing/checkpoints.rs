@@ -47,7 +47,7 @@ async fn one_of_many_shards_still_gets_its_turns_to_merge_collect_and_retire() {
     let ledger = Ledger::create(folder.path(), SHARDS).await;
     let (replica, mut retired) = (ledger.replica(0).await, 0);
     for epoch in 1..200 {
-        let empty = SortedPart::new(&empty_part(epoch), 1);
+        let empty = SortedPart::new(&empty_part(epoch));
         for shard in (1..SHARDS).map(ShardId) {
             ledger.checkpoint_store.upload_part(shard, &empty).await.unwrap();
         }
@@ -80,7 +80,7 @@ async fn a_part_enters_the_state_store_only_once_every_shard_has_uploaded() {
     check_holds(&replica.state_store, 0);
 
     // Nobody tells the replica, so it has to find out by polling.
-    let other = SortedPart::new(&empty_part(1), 1);
+    let other = SortedPart::new(&empty_part(1));
     assert!(ledger.checkpoint_store.upload_part(ShardId(1), &other).await.unwrap());
     assert!(matches!(next(&replica.received).await, Ok(Input::CheckpointComplete(Epoch(1)))));
     assert_eq!(replica.stored().await.unwrap(), 1);

@@ -34,7 +34,7 @@ async fn upload(ledger: &Ledger, window: &mut KeyWindow, epochs: RangeInclusive<
         let mut part = ledger.part(epoch, &changes_at(epoch));
         part.keys = KeyRecords::decode_all(&records.into()).unwrap();
         part.lanes[0].keys = window.clone();
-        ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+        ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part)).await.unwrap();
     }
     ledger.checkpoint_store.newest_manifest().await.unwrap().checkpoint
 }
@@ -172,7 +172,7 @@ async fn a_node_puts_nothing_into_a_store_that_has_started_over() {
     upload(&ledger, window, 1..=1).await;
     let mut part = Part { previous: Epoch(1), ..ledger.part(5, &changes_at(5)) };
     part.lanes[0].keys = window.clone();
-    ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+    ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part)).await.unwrap();
 
     let parts = || fs::read_dir(folder.path().join("checkpoints/parts")).unwrap().count();
     let before = parts();
@@ -190,7 +190,7 @@ async fn results_that_a_retry_may_need_raise_an_alert_while_they_are_lost_or_cor
     part.results = vec![Results::new(partition, Epoch(2), 0, [(None, &b"applied"[..])])];
     part.lanes[0].keys = window.clone();
     let store = &ledger.checkpoint_store;
-    store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+    store.upload_part(ShardId(0), &SortedPart::new(&part)).await.unwrap();
 
     let mut files = row_files(&ledger.folder).into_iter();
     let file = files.find(|file| file.extension().is_some_and(|it| it == "results")).unwrap();

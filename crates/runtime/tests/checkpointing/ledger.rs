@@ -93,7 +93,7 @@ impl Ledger {
 
     /// Uploads these changes as the checkpoint at `epoch`.
     pub async fn upload_changes(&self, epoch: u64, changes: &Changes) {
-        let part = SortedPart::new(&self.part(epoch, changes), 1);
+        let part = SortedPart::new(&self.part(epoch, changes));
         self.checkpoint_store.upload_part(ShardId(0), &part).await.unwrap();
     }
 

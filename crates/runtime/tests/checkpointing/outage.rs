@@ -52,7 +52,7 @@ async fn rows_that_were_set_aside_do_not_outlive_a_restart_midway_through_catchi
     }
     drop(obstacle);
     // The other shard never uploads its second part.
-    let other = ledgerline_checkpoints::SortedPart::new(&empty_part(1), 1);
+    let other = ledgerline_checkpoints::SortedPart::new(&empty_part(1));
     ledger.checkpoint_store.upload_part(ledgerline_protocol::ShardId(1), &other).await.unwrap();
     assert_eq!(replica.stored().await.unwrap(), 1);
 

@@ -93,7 +93,7 @@ async fn a_follower_gives_up_no_receipt_because_its_reader_is_silent() {
             .unwrap();
     let copied = async {
         await_epochs(&location, Epoch(0)).await;
-        ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+        ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part)).await.unwrap();
         log.has_checkpoint.cancel();
         await_epochs(&location, epoch).await;
         let route =

@@ -82,7 +82,7 @@ async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
 
     let next = approve(&ledger, 2, None).await;
     let last = Part { ends_configuration: true, ..ledger.part(2, &changes_at(2)) };
-    checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&last, 1)).await.unwrap();
+    checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&last)).await.unwrap();
 
     assert_eq!(restore(&state_store, checkpoint_store, 0).await.unwrap(), None);
     check_holds(&state_store, 1);

@@ -45,3 +45,31 @@ left alone too.
 
 Skimming one event in 64 would be free, but misses a rare variant, which is what samples are for. It still reads every event. It finds quotes 64 bytes
 at a time, hashes a name once, and looks a value up in one probe. In a loop over Tallyway's events that took it from 148 ns to 77, on a busy machine.
+
+## Writing past the page cache
+
+One thread appended 400 MB in files of 32 MiB, with a sync after each write, on a virtual machine with ext4. Other work kept the machine busy.
+
+| write | through the cache | with `O_DIRECT` |
+| --- | --- | --- |
+| 2 MiB | 190 and 267 MB/s, at 2.6 and 1.8 ns of CPU a byte | 561 and 556 MB/s, at 0.25 ns |
+| 256 KiB | 96 MB/s twice, at 1.8 and 2.1 ns | 225 and 36 MB/s, at 0.7 and 0.9 ns |
+
+The embedded log needs 470 MB/s for 5,000,000 events/s, so the cache alone would have held it near half of that. Writes of 256 KiB or more now
+send their whole blocks directly, and their two ends through the cache, which changes no format. Segments and files of results do the same. The price is that a
+backup's follower, and a consumer that is more than a checkpoint behind, read from the disk.
+
+## A record reaches the disk once
+
+| option | why not, or why |
+| --- | --- |
+| Serve topics from the order log, and keep that for the whole retention. | Backups, retention and restores would each need a second way. |
+| Clone ranges of the log into segments. | ext4 cannot. |
+| **Hard-link the log's finished files as segments.** | Chosen. Such a file is named by its checksum like any segment, so whatever copies, checks or deletes segments needs no change. |
+
+Batches are matched by checksum and length, and not by their address, which could be reused. A block borrows from one file, which its link names, so
+finding all that a checkpoint needs still reads no block. A file is linked only if the checkpoint uses three quarters of it, and a batch is borrowed
+only from 8 KiB on. Everything else is copied, as is all in a cluster, where the log is on other machines.
+
+At 200,000 events/s in batches of 60 ms, the whole process wrote 241 bytes an event. It was 332 at 250,000/s in batches too small to borrow, and 277 before this entry, when
+everything was compressed twice. Each is one run.

@@ -15,6 +15,9 @@ use object_store::local::LocalFileSystem;
 
 use super::objects::is_number;
 
+/// The kinds of file that are not worth their place in the page cache.
+const SELDOM_READ: [&str; 2] = ["segment", "results"];
+
 /// Opens a folder, creating it if need be. A write returns once the file and its name are synced,
 /// which `LocalFileSystem` does only when asked.
 pub(super) fn open(root: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -30,12 +33,33 @@ pub(super) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     unfinished.push(format!("#{}", rand::random::<u64>()));
     let write = || {
         let mut file = BackgroundFile::new(File::create_new(&unfinished)?);
-        file.write_all(bytes)?;
+        match path.extension().is_some_and(|kind| SELDOM_READ.iter().any(|&seldom| kind == seldom))
+        {
+            true => file.fill_uncached(unfinished.as_ref(), bytes)?,
+            false => file.write_all(bytes)?,
+        }
         file.sync()?;
         fs::rename(&unfinished, path)
     };
     write().inspect_err(|_| drop(fs::remove_file(&unfinished)))?;
     sync(folder)
+}
+
+/// Makes an object of a finished file of this length, without copying it. Its folder is left to sync.
+pub(super) fn link(file: &Path, bytes: u64, object: &Path) -> io::Result<()> {
+    create_durably(object.parent().expect("an object is in a folder"))?;
+    let opened = File::open(file)?;
+    if opened.metadata()?.len() != bytes {
+        return Err(io::Error::other("it has another length than was written"));
+    }
+    opened.sync_all()?;
+    // An object is named by its content, so one that is there is from an earlier try.
+    match fs::hard_link(file, object) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        linked => linked?,
+    }
+    // Its count of names must be durable before its first name goes.
+    opened.sync_all()
 }
 
 /// Reads exactly these bytes of an object.

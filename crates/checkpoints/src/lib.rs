@@ -133,6 +133,7 @@ use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::{Epoch, Partition};
+use ledgerline_support::lenders::Lenders;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -226,6 +227,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
+    lenders: Arc<Lenders>,
     ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
@@ -261,6 +263,7 @@ impl CheckpointStore {
             damage,
             spares,
             topic_notes: Arc::default(),
+            lenders: Arc::default(),
             ages: Arc::default(),
             indexer: None,
             threads: 1,

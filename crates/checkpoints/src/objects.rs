@@ -437,6 +437,11 @@ impl Objects {
         underlay.map_or(self, |it| &it.objects)
     }
 
+    /// The local folder of the objects under this path, if a file that is linked there becomes one of them.
+    pub fn folder_to_link_into(&self, path: &str) -> Option<PathBuf> {
+        self.in_a_folder(path).filter(|_| self.parcel.is_none() && self.locations.len() == 1)
+    }
+
     /// An object's file, if its location is a folder.
     fn in_a_folder(&self, path: &str) -> Option<PathBuf> {
         // This escapes any `..` in a path that came from a document.

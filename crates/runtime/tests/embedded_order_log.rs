@@ -2,16 +2,21 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_engine::{Input, LogCommand};
-use ledgerline_protocol::LaneId;
+use ledgerline_protocol::batch::{Batch, Header, Sections};
+use ledgerline_protocol::topics::{PartitionId, Produced, ProducerId, Stamp, TopicsSection};
+use ledgerline_protocol::{Epoch, LaneId, Ticket};
 use ledgerline_runtime::log::Log;
 use ledgerline_runtime::log::embedded::{EmbeddedLog, Segments};
 use ledgerline_support::Inputs;
+use ledgerline_support::lenders::{BatchKey, Lenders};
 use proptest::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 const LEDGER: u64 = 7;
 /// What follows the last batch of a synced segment.
@@ -130,6 +135,78 @@ fn a_log_that_has_lost_its_end_or_its_newest_segment_is_refused() {
     let refusal = start().unwrap_err().to_string();
     fs::remove_file(refusal.rsplit_once("delete ").unwrap().1).unwrap();
     start().unwrap();
+}
+
+/// A record with one producer's batch of 9 MiB, which does not compress.
+fn produced_record(number: u64) -> (Bytes, Bytes) {
+    let words = (0..9 << 17).map(|word: u64| xxh3_64(&(number << 32 | word).to_le_bytes()));
+    let bytes = Bytes::from_iter(words.flat_map(u64::to_le_bytes));
+    let stamp = Stamp {
+        producer: ProducerId::of_connection(Epoch(0), 1),
+        producer_epoch: 0,
+        sequence: 0,
+        count: 1,
+        unanswered: 0,
+        is_oldest: true,
+        sample: None,
+        checksum: None,
+    };
+    let produced = Produced {
+        ticket: Ticket::FIRST,
+        attempt: 0,
+        partition: PartitionId { topic: 0, index: 0 }.partition().unwrap(),
+        stamp,
+        newest_timestamp_ms: 0,
+        expanded_bytes: 0,
+        schema_ids: Vec::new(),
+        is_sent_once: false,
+        bytes: bytes.clone(),
+    };
+    let topics = TopicsSection { produced: vec![produced], ..TopicsSection::default() };
+    let sections = Sections { topics: Some(&topics), ..Sections::default() };
+    (Batch::encode(LEDGER, Header::default(), sections).0, bytes)
+}
+
+#[test]
+fn a_finished_segment_lends_its_producers_batches() {
+    let (parent, lenders) = (TempDir::new().unwrap(), Arc::<Lenders>::default());
+    let (folder, (inputs, received)) = (parent.path().join("order-log"), Inputs::new());
+    Segments::create(&folder, LEDGER).unwrap();
+    let log = EmbeddedLog::start_lending(&folder, LEDGER, &inputs, lenders.clone()).unwrap();
+    let (log, lane) = (Log::of(log), LaneId(0));
+    let (records, produced): (Vec<_>, Vec<_>) = (0..8).map(produced_record).unzip();
+    let with_receipts = records.into_iter().flat_map(|record| [record, batch(1, 40)]);
+    for (offset, batch) in (0..).zip(with_receipts) {
+        log.handle(LogCommand::Append { lane, batch });
+        loop {
+            log.handle(LogCommand::ReadLog { lane, offset, only_receipts: false });
+            if matches!(received.recv(), Ok(Ok(Input::Log { records, .. })) if !records.is_empty())
+            {
+                break;
+            }
+        }
+    }
+    let [lender] = &lenders.all()[..] else { panic!("only the second segment lends") };
+    let bytes = fs::read(&lender.path).unwrap();
+    assert_eq!((lender.bytes, lender.checksum), (bytes.len() as u64, xxh3_64(&bytes)));
+    for batch in &produced[4..] {
+        let position = lender.positions[&BatchKey::of(batch).unwrap()] as usize;
+        assert!(bytes[position..].starts_with(batch));
+    }
+    drop(log);
+    assert!(lenders.all().is_empty());
+}
+
+#[test]
+fn a_segment_with_a_second_name_is_not_written_again() {
+    let ((folder, mut log), elsewhere) = (new_log(), TempDir::new().unwrap());
+    log.append(&[batch(0, 100)]).unwrap();
+    let lent = elsewhere.path().join("lent");
+    fs::hard_link(&files(folder.path())[0], &lent).unwrap();
+    let before = fs::read(&lent).unwrap();
+    Segments::open(folder.path(), LEDGER).unwrap().append(&[batch(1, 100)]).unwrap();
+    assert_eq!(fs::read(&lent).unwrap(), before);
+    assert_eq!(replay(folder.path(), 0).unwrap(), [batch(0, 100), batch(1, 100)]);
 }
 
 #[test]

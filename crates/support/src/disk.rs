@@ -8,10 +8,13 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+
+use crate::uncached::UncachedWriter;
 
 /// A few milliseconds of a disk's time. With half as much, writing was nearly half as fast.
 const PIECE_BYTES: usize = 2 << 20;
@@ -89,7 +92,7 @@ pub fn busy_percent() -> u8 {
     (USE.lock().update().share * 100.0).round() as u8
 }
 
-/// A file that is synced piece by piece as it is written. It stays in the page cache.
+/// A file that is synced piece by piece as it is written. It usually stays in the page cache.
 pub struct BackgroundFile {
     file: File,
     unsynced_bytes: usize,
@@ -100,6 +103,24 @@ impl BackgroundFile {
     /// Writes from the file's position on.
     pub fn new(file: File) -> BackgroundFile {
         BackgroundFile { file, unsynced_bytes: 0, piece_bytes: PIECE_BYTES }
+    }
+
+    /// Fills the new file at `path` with bytes that will seldom be read, and leaves them out of the page
+    /// cache if it can. It still has to be synced.
+    pub fn fill_uncached(&mut self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() < PIECE_BYTES {
+            return self.write_all(bytes);
+        }
+        let (mut writer, mut position) = (UncachedWriter::default(), 0);
+        while position < bytes.len() {
+            let piece = &bytes[position..bytes.len().min(position + 2 * PIECE_BYTES)];
+            if !in_turn(|| writer.write_at((&self.file, path), &[piece], position as u64))? {
+                self.unsynced_bytes += piece.len();
+                self.sync()?;
+            }
+            position += piece.len();
+        }
+        Ok(())
     }
 
     /// Makes all that was written durable.

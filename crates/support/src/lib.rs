@@ -10,10 +10,12 @@ mod caught_up;
 pub mod disk;
 pub mod folders;
 mod inputs;
+pub mod lenders;
 mod output_pages;
 pub mod packing;
 mod tasks;
 mod time_split;
+pub mod uncached;
 mod versioned;
 
 pub use alert::{Alert, HeldResults, SourceLag};

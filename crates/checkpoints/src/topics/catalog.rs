@@ -10,6 +10,8 @@ use super::segment::{SegmentName, SegmentWriter, VERSION};
 
 /// How many links an index holds.
 const FAN_OUT: usize = 16;
+/// Added to a stored link's height, it says that a lender ends the link.
+const HAS_LENDER: u8 = 0x80;
 
 /// The way to a block, or to an index of links one lower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +26,19 @@ pub(super) struct Link {
     pub segment: SegmentName,
     pub position: u64,
     pub stored_bytes: u64,
+    /// With those that a block borrows.
     pub raw_bytes: u64,
     pub checksum: u64,
+    /// The digest of the segment from which a block borrows batches, if it does.
+    pub lender: Option<u64>,
 }
 
 impl Link {
+    /// That segment, which the block's own checkpoint has saved.
+    pub fn lender(&self) -> Option<SegmentName> {
+        self.lender.map(|digest| SegmentName { digest, ..self.segment })
+    }
+
     pub fn range(&self) -> Range<u64> {
         self.position..self.position + self.stored_bytes
     }
@@ -39,7 +49,7 @@ impl Link {
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.height);
+        out.push(self.height | self.lender.map_or(0, |_| HAS_LENDER));
         out.put_number(self.first);
         out.put_number(self.end - self.first);
         out.put_fixed(self.newest_timestamp_ms.cast_unsigned());
@@ -50,6 +60,7 @@ impl Link {
         out.put_number(self.stored_bytes);
         out.put_number(self.raw_bytes);
         out.put_fixed(self.checksum);
+        self.lender.inspect(|&digest| out.put_fixed(digest));
     }
 
     /// Reads a list of links that follow one another.
@@ -57,7 +68,7 @@ impl Link {
         let links = reader.list(|reader| {
             let (height, first) = (reader.byte()?, offset(reader)?);
             Ok(Link {
-                height,
+                height: height & !HAS_LENDER,
                 first,
                 end: first + offset(reader)?,
                 newest_timestamp_ms: reader.fixed()?.cast_signed(),
@@ -70,6 +81,7 @@ impl Link {
                 stored_bytes: reader.number::<u32>()?.into(),
                 raw_bytes: reader.number::<u32>()?.into(),
                 checksum: reader.fixed()?,
+                lender: (height & HAS_LENDER != 0).then(|| reader.fixed()).transpose()?,
             })
         })?;
         let are_joined = links.windows(2).all(|pair| may_follow(pair[0].end, pair[1].first));

@@ -70,6 +70,7 @@ impl CheckpointStore {
         while !level.is_empty() {
             level.retain(|(link, start)| link.end > *start);
             names.extend(level.iter().map(|(link, _)| link.segment));
+            names.extend(level.iter().filter_map(|(link, _)| link.lender()));
             level.retain(|(link, _)| {
                 link.height > 0 && followed.0.insert((link.segment.digest, link.position))
             });

@@ -14,7 +14,8 @@
 //! so a segment's indexes are stored a second time.
 //!
 //! Segments follow from the catalogs and the batches alone, and are named by their content. Replicas
-//! therefore write the same objects, and any of them may do so, even late or twice.
+//! therefore write the same objects, and any of them may do so, even late or twice. Only an embedded
+//! ledger also makes segments of its order log's files, from which blocks take `loans`.
 //!
 //! A [`Shelf`] is a folder of segments with one retention. It never looks inside a batch, so one can
 //! hold topics, and another the order log's records. [`TopicLog`] is one partition as a node sees it.
@@ -22,6 +23,7 @@
 mod cache;
 mod catalog;
 mod linked;
+mod loans;
 mod log;
 mod retention;
 mod saved;
@@ -30,21 +32,23 @@ mod spare_indexes;
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::TopicBatch;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::cache::Cache;
 pub use self::catalog::Catalog;
 use self::catalog::Link;
 pub use self::linked::FollowedLinks;
+use self::loans::Loans;
 pub use self::log::TopicLog;
 pub use self::retention::TopicRetention;
 pub use self::saved::TopicsFile;
 pub(crate) use self::saved::{TopicNotes, digest_topics};
-use self::segment::SegmentWriter;
+use self::segment::{SegmentWriter, Stored};
 use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
 use crate::uploads::Uploads;
 use crate::{CheckpointStore, Result, TOPICS};
@@ -60,6 +64,8 @@ pub struct Shelf {
     spares: Arc<str>,
     indexes: Arc<Mutex<Cache<Link>>>,
     blocks: Arc<Mutex<Cache<TopicBatch>>>,
+    /// The batches that it need not copy when it saves them.
+    loans: Arc<Loans>,
 }
 
 impl CheckpointStore {
@@ -72,6 +78,7 @@ impl CheckpointStore {
             // Apart, so that a reader's blocks do not push out the indexes that lead to its next ones.
             indexes: Arc::new(Mutex::new(Cache::new(cache_bytes / 8))),
             blocks: Arc::new(Mutex::new(Cache::new(cache_bytes - cache_bytes / 8))),
+            loans: Arc::default(),
         }
     }
 }
@@ -89,9 +96,9 @@ impl Shelf {
         mut additions: Vec<(Catalog, Vec<TopicBatch>)>,
     ) -> Result<Vec<Catalog>> {
         let (mut uploads, folder) = (Uploads::new(&self.objects), self.folder.clone());
-        let spares = self.spares.clone();
+        let (spares, loans) = (self.spares.clone(), self.loans.clone());
         let save = move || {
-            let mut writer = SegmentWriter::new(epoch, time_ms);
+            let mut writer = SegmentWriter::new(epoch, time_ms, &loans);
             let mut upload = |writer: &mut SegmentWriter, all: &mut [(Catalog, _)]| {
                 let Some((name, bytes)) = writer.finish() else { return Ok(()) };
                 all.iter_mut().for_each(|(catalog, _)| catalog.name_newest_segment(name));
@@ -102,7 +109,7 @@ impl Shelf {
             };
             for index in 0..additions.len() {
                 let batches = std::mem::take(&mut additions[index].1);
-                for block in segment::blocks(&batches) {
+                for block in segment::blocks(additions[index].0.partition(), &batches, &loans) {
                     additions[index].0.add(block, &mut writer);
                     if writer.is_full() {
                         upload(&mut writer, &mut additions)?;
@@ -200,7 +207,7 @@ impl Shelf {
     }
 
     async fn index(&self, link: Link) -> Result<Arc<[Link]>> {
-        let damage = match self.load(&self.indexes, link, segment::read_index).await {
+        let damage = match self.own_index(link).await {
             Err(error) if error.is_damage() => error,
             loaded => return loaded,
         };
@@ -212,27 +219,47 @@ impl Shelf {
         Ok(index)
     }
 
-    async fn block(&self, catalog: &Catalog, link: &Link) -> Result<Arc<[TopicBatch]>> {
-        let partition = catalog.partition();
-        let decode = move |link: &Link, stored: &[u8]| segment::read_block(partition, link, stored);
-        self.load(&self.blocks, *link, decode).await
+    async fn own_index(&self, link: Link) -> Result<Arc<[Link]>> {
+        if let Some(index) = self.indexes.lock().get(&link) {
+            return Ok(index);
+        }
+        let index: Arc<[Link]> = self.load(link, segment::read_index).await?.into();
+        self.indexes.lock().insert(&link, index.clone());
+        Ok(index)
     }
 
-    async fn load<T: Send + Sync + 'static>(
+    async fn block(&self, catalog: &Catalog, link: &Link) -> Result<Arc<[TopicBatch]>> {
+        if let Some(block) = self.blocks.lock().get(link) {
+            return Ok(block);
+        }
+        let partition = catalog.partition();
+        let decode = move |link: &Link, stored: &[u8]| segment::read_block(partition, link, stored);
+        let stored = self.load(*link, decode).await?.into_iter();
+        let block: Arc<[_]> = try_join_all(stored.map(|it| self.whole(link, it))).await?.into();
+        self.blocks.lock().insert(link, block.clone());
+        Ok(block)
+    }
+
+    /// A batch of this block, with its bytes even if they are borrowed.
+    async fn whole(&self, block: &Link, (batch, loan): Stored) -> Result<TopicBatch> {
+        let Some((loan, lender)) = loan.zip(block.lender()) else { return Ok(batch) };
+        let (path, end) = (lender.path(&self.folder), loan.position + loan.key.bytes as u64);
+        let bytes = self.objects.get_range(&path, loan.position..end).await?;
+        if xxh3_64(&bytes) != loan.key.checksum {
+            return Err(self.objects.corrupt(&path, "a batch in it fails its checksum"));
+        }
+        Ok(TopicBatch { bytes, ..batch })
+    }
+
+    async fn load<T: Send + 'static>(
         &self,
-        cache: &Mutex<Cache<T>>,
         link: Link,
         decode: impl FnOnce(&Link, &[u8]) -> Result<Vec<T>, String> + Send + 'static,
-    ) -> Result<Arc<[T]>> {
-        if let Some(items) = cache.lock().get(&link) {
-            return Ok(items);
-        }
+    ) -> Result<Vec<T>> {
         let path = link.segment.path(&self.folder);
         let stored = self.objects.get_range(&path, link.range()).await?;
         let decoded = spawn_blocking(move || decode(&link, &stored)).await;
-        let items: Arc<[T]> = decoded.map_err(|why| self.objects.corrupt(&path, why))?.into();
-        cache.lock().insert(&link, items.clone());
-        Ok(items)
+        decoded.map_err(|why| self.objects.corrupt(&path, why))
     }
 }
 

@@ -17,6 +17,7 @@ use ledgerline_engine::TopicsPart;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::topics::{LEAST_LEAP, PartitionId, Sequences, TopicBatch};
 use ledgerline_protocol::{Epoch, LaneState, Partition, ShardId};
+use ledgerline_support::lenders::Lenders;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -80,6 +81,11 @@ impl CheckpointStore {
     /// Where the records of the ledger's topics are. It keeps up to `cache_bytes` of what it has read.
     pub fn topics_shelf(&self, cache_bytes: usize) -> Shelf {
         self.shelf(SHELF, cache_bytes)
+    }
+
+    /// Where this process's order log lists the files that segments may borrow records from.
+    pub fn lenders(&self) -> Arc<Lenders> {
+        self.lenders.clone()
     }
 
     /// The catalogs of the partitions that `shard` has from this checkpoint on.
@@ -212,8 +218,13 @@ impl CheckpointStore {
         epoch: Epoch,
         part: Arc<TopicsPart>,
     ) -> Result<Vec<Catalog>> {
-        let (shelf, time_ms) = (self.topics_shelf(0), part.time_ms);
-        let shares = spawn_blocking(move || share_out(catalogs, &part)).await;
+        let (mut shelf, time_ms, lenders) =
+            (self.topics_shelf(0), part.time_ms, self.lenders.clone());
+        let prepare = move || {
+            shelf.loans = Arc::new(shelf.borrow(&lenders, epoch, &part));
+            (shelf, share_out(catalogs, &part))
+        };
+        let (shelf, shares) = spawn_blocking(prepare).await;
         let saves = shares.into_iter().map(|share| shelf.save(epoch, time_ms, share));
         Ok(try_join_all(saves).await?.concat())
     }

@@ -4,20 +4,24 @@
 //! ```text
 //! piece = "LLT" 1 | height | length | Zstandard(block or index)
 //!       | "LLT" 2 | height | length | block
-//! block = topic index | first offset | (count epoch history timestamp bytes)*
+//! block = topic index | first offset | (count epoch history timestamp (bytes | loan))*
+//! loan  = 0 | position | length | checksum
 //! index = link*
 //! ```
 //!
-//! The second form is for records that are compressed or compact already.
+//! The second form is for records that are compressed or compact already. Only a block whose link names a
+//! lender has loans.
 
 use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::topics::{PartitionId, TopicBatch};
 use ledgerline_protocol::{Epoch, Spillable};
+use ledgerline_support::lenders::BatchKey;
 use ledgerline_support::packing::Probe;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::{Link, offset};
+use super::loans::{Loan, Loans};
 use crate::objects::is_number;
 use crate::results::compressor;
 
@@ -65,19 +69,29 @@ impl SegmentName {
     }
 }
 
-/// Cuts batches into blocks, whose offsets have no gap.
-pub(super) fn blocks(batches: &[TopicBatch]) -> impl Iterator<Item = &[TopicBatch]> {
-    let mut bytes = 0;
+/// Cuts batches into blocks, whose offsets have no gap, and which borrow from one lender at most.
+pub(super) fn blocks<'a>(
+    partition: PartitionId,
+    batches: &'a [TopicBatch],
+    loans: &'a Loans,
+) -> impl Iterator<Item = &'a [TopicBatch]> {
+    let lender_of = move |batch: &TopicBatch| Some(loans.get(&(partition, batch.first))?.lender);
+    let (mut bytes, mut lender) = (0, None);
     batches.chunk_by(move |last, next| {
-        bytes += last.bytes.len();
-        let fits = bytes + next.bytes.len() <= BLOCK_BYTES && last.end() == next.first;
-        bytes = if fits { bytes } else { 0 };
+        (bytes, lender) = (bytes + last.bytes.len(), lender.or(lender_of(last)));
+        let fits = bytes + next.bytes.len() <= BLOCK_BYTES
+            && last.end() == next.first
+            && lender.zip(lender_of(next)).is_none_or(|(own, other)| own == other);
+        if !fits {
+            (bytes, lender) = (0, None);
+        }
         fits
     })
 }
 
 /// Makes one checkpoint's segments, one after another.
-pub(super) struct SegmentWriter {
+pub(super) struct SegmentWriter<'a> {
+    loans: &'a Loans,
     name: SegmentName,
     segment: Vec<u8>,
     /// Its pieces that are indexes, each after its length.
@@ -86,9 +100,10 @@ pub(super) struct SegmentWriter {
     probe: Probe,
 }
 
-impl SegmentWriter {
-    pub fn new(epoch: Epoch, time_ms: u64) -> SegmentWriter {
+impl<'a> SegmentWriter<'a> {
+    pub fn new(epoch: Epoch, time_ms: u64, loans: &'a Loans) -> SegmentWriter<'a> {
         SegmentWriter {
+            loans,
             name: SegmentName { epoch, time_ms, digest: THIS_SEGMENT },
             segment: Vec::new(),
             indexes: Vec::new(),
@@ -104,7 +119,8 @@ impl SegmentWriter {
                 .reserve((SEGMENT_BYTES + 2 * BLOCK_BYTES).saturating_sub(self.segment.len()));
         }
         let spans = batches.iter().map(|it| (it.first, it.end(), it.newest_timestamp_ms));
-        self.write_piece(0, spans, |out| {
+        let (loans, mut lender, mut lent_bytes) = (self.loans, None, 0);
+        let link = self.write_piece(0, spans, |out| {
             out.put_number(partition.topic.into());
             out.put_number(partition.index.into());
             out.put_number(batches[0].first);
@@ -113,10 +129,18 @@ impl SegmentWriter {
                 out.put_number(batch.epoch.0);
                 out.put_number(batch.history.into());
                 out.put_fixed(batch.newest_timestamp_ms.cast_unsigned());
-                // Large results may lie in a spill file, which is checked as it is read.
-                Spillable::from(batch.bytes.clone()).read(|bytes| out.put_bytes(bytes));
+                let Some(loan) = loans.get(&(partition, batch.first)) else {
+                    // Large results may lie in a spill file, which is checked as it is read.
+                    return Spillable::from(batch.bytes.clone()).read(|bytes| out.put_bytes(bytes));
+                };
+                out.put_bytes(&[]);
+                out.put_number(loan.position);
+                out.put_count(loan.key.bytes);
+                out.put_fixed(loan.key.checksum);
+                (lender, lent_bytes) = (Some(loan.lender), lent_bytes + loan.key.bytes as u64);
             });
-        })
+        });
+        Link { lender, raw_bytes: link.raw_bytes + lent_bytes, ..link }
     }
 
     pub fn write_index(&mut self, links: &[Link]) -> Link {
@@ -162,6 +186,7 @@ impl SegmentWriter {
             stored_bytes: stored.len() as u64,
             raw_bytes,
             checksum: xxh3_64(stored),
+            lender: None,
         }
     }
 
@@ -182,11 +207,14 @@ impl SegmentWriter {
     }
 }
 
+/// A batch as its block has it. If that is a loan, it has no bytes yet.
+pub(super) type Stored = (TopicBatch, Option<Loan>);
+
 pub(super) fn read_block(
     partition: PartitionId,
     link: &Link,
     stored: &[u8],
-) -> Result<Vec<TopicBatch>, String> {
+) -> Result<Vec<Stored>, String> {
     let raw = Bytes::from(unpack(link, stored)?);
     let read = |reader: &mut Reader| {
         let found = PartitionId { topic: reader.number()?, index: reader.number()? };
@@ -202,7 +230,13 @@ pub(super) fn read_block(
                 bytes: raw.slice_ref(reader.bytes()?),
             };
             end = batch.end();
-            Ok(batch)
+            let Some(lender) = link.lender.filter(|_| batch.bytes.is_empty()) else {
+                return Ok((batch, None));
+            };
+            let (position, bytes) =
+                (reader.number::<u32>()?.into(), reader.number::<u32>()? as usize);
+            let key = BatchKey { bytes, checksum: reader.fixed()? };
+            Ok((batch, Some(Loan { lender, position, key })))
         })?;
         let is_meant = (found, first, end) == (partition, link.first, link.end);
         is_meant.then_some(batches).ok_or(Malformed("a block holds other records than its link"))

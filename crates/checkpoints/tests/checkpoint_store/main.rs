@@ -11,6 +11,7 @@ mod documents;
 mod forgery;
 mod garbage;
 mod ledger;
+mod loans;
 mod locations;
 mod lost_objects;
 mod s3;

@@ -315,7 +315,8 @@ impl Node {
         }
         let (folder, ledger, inputs) =
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
-        let start = move || EmbeddedLog::start(&folder, ledger, &inputs);
+        let lenders = checkpoint_store.lenders();
+        let start = move || EmbeddedLog::start_lending(&folder, ledger, &inputs, lenders);
         Ok(Arc::new(Log::of(spawn_blocking(start).await??)))
     }
 

@@ -5,16 +5,19 @@
 //! but not yet synced dies with the process, and never got a result.
 
 mod frame;
+mod lending;
 mod order_log;
 mod segments;
 mod synced_end;
 mod tail;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_protocol::{Checkpoint, LaneId};
 use ledgerline_support::Inputs;
+use ledgerline_support::lenders::Lenders;
 
 use self::order_log::OrderLog;
 pub use self::segments::{AppendError, Segments};
@@ -30,11 +33,22 @@ pub struct EmbeddedLog {
 impl EmbeddedLog {
     /// Opens the order log in `folder`. This blocks.
     pub fn start(folder: &Path, ledger: u64, inputs: &Inputs) -> anyhow::Result<Self> {
+        Self::start_lending(folder, ledger, inputs, Arc::default())
+    }
+
+    /// The same, and lists its finished files among the `lenders`.
+    pub fn start_lending(
+        folder: &Path,
+        ledger: u64,
+        inputs: &Inputs,
+        lenders: Arc<Lenders>,
+    ) -> anyhow::Result<Self> {
         let mut end = SyncedEnd::new(folder, ledger);
-        let segments = Segments::open_reaching(folder, ledger, end.read()?)?;
+        let mut segments = Segments::open_reaching(folder, ledger, end.read()?)?;
+        segments.lenders = lenders;
         // A batch that was never synced before is durable now, and will be answered.
         end.write(segments.end_offset());
-        Ok(Self { order_log: OrderLog::start(segments, end, inputs)? })
+        Ok(Self { order_log: OrderLog::start(segments, end, ledger, inputs)? })
     }
 }
 

@@ -16,6 +16,7 @@ use ledgerline_protocol::LaneId;
 use ledgerline_support::{Inputs, background};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::lending::{Places, places_in};
 use super::segments::{AppendError, Segments};
 use super::synced_end::SyncedEnd;
 use crate::log::order::{Packer, Unpacker};
@@ -59,19 +60,19 @@ enum Form {
     Small,
     Large,
     Packing,
-    Packed(Bytes),
+    Packed(Bytes, Places),
 }
 
 impl Requests {
     /// The batches that may be written now.
     fn ready(&self) -> impl Iterator<Item = &(Bytes, Form)> {
-        self.appends.iter().take_while(|(_, form)| matches!(form, Form::Small | Form::Packed(_)))
+        self.appends.iter().take_while(|(_, form)| matches!(form, Form::Small | Form::Packed(..)))
     }
 }
 
 impl Shared {
     /// Compresses large batches until the log is closed.
-    fn pack_large_batches(&self) {
+    fn pack_large_batches(&self, ledger: u64) {
         let (mut packer, mut requests) = (Packer::quick(), self.requests.lock());
         while !requests.closed {
             let large = requests.appends.iter_mut().find(|it| matches!(it.1, Form::Large));
@@ -81,16 +82,25 @@ impl Shared {
             };
             *form = Form::Packing;
             let batch = batch.clone();
-            let record = MutexGuard::unlocked(&mut requests, || packer.pack(&batch));
+            let packed = MutexGuard::unlocked(&mut requests, || {
+                let record = packer.pack(&batch);
+                let places = places_in(ledger, &record);
+                Form::Packed(record, places)
+            });
             let queued = requests.appends.iter_mut().find(|it| std::ptr::eq(&*it.0, &*batch));
-            queued.expect("a batch is queued until it is written").1 = Form::Packed(record);
+            queued.expect("a batch is queued until it is written").1 = packed;
             self.requested.notify_one();
         }
     }
 }
 
 impl OrderLog {
-    pub fn start(segments: Segments, end: SyncedEnd, inputs: &Inputs) -> Result<OrderLog> {
+    pub fn start(
+        segments: Segments,
+        end: SyncedEnd,
+        ledger: u64,
+        inputs: &Inputs,
+    ) -> Result<OrderLog> {
         let shared = Arc::new(Shared::default());
         let worker = Worker {
             segments,
@@ -108,7 +118,7 @@ impl OrderLog {
         let log = OrderLog { shared, thread: Some(thread) };
         for shared in std::iter::repeat_n(log.shared.clone(), PACKERS) {
             inputs.spawn("pack", move || {
-                shared.pack_large_batches();
+                shared.pack_large_batches(ledger);
                 Ok(())
             })?;
         }
@@ -206,12 +216,13 @@ impl Worker {
         }
         let first_offset = self.segments.end_offset();
         let with_record = |(batch, form)| match form {
-            Form::Packed(record) => (record, batch),
-            _ => (self.packer.pack(&batch), batch),
+            Form::Packed(record, places) => (record, places, batch),
+            _ => (self.packer.pack(&batch), Places::new(), batch),
         };
-        let (records, batches): (Vec<_>, Vec<_>) = ready.into_iter().map(with_record).unzip();
+        let (records, places, batches): (Vec<_>, Vec<_>, Vec<_>) =
+            ready.into_iter().map(with_record).collect();
         let size = |all: &[Bytes]| all.iter().map(|it| it.len() as u64).sum::<u64>();
-        match self.segments.append(&records) {
+        match self.segments.append_placed(&records, &places) {
             Ok(()) => self.segments.saved_bytes += size(&batches).saturating_sub(size(&records)),
             Err(lack @ (AppendError::NoSpace(_) | AppendError::Shortage(_))) => {
                 let problem = match lack {

@@ -6,14 +6,18 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use ledgerline_security::resources::{SHORTAGE_ADVICE, is_shortage};
+use ledgerline_support::lenders::Lenders;
+use ledgerline_support::uncached::UncachedWriter;
 
 use super::frame::{self, Contents, HEADER_BYTES, LABEL_BYTES, Salt};
+use super::lending::{FutureLender, Places};
 use super::synced_end;
 
 /// Segments are retired whole and replayed whole, so this bounds both dead space and memory. It
@@ -59,6 +63,13 @@ pub struct Segments {
     /// By how much compression has shortened the newest segment since it was opened.
     pub(super) saved_bytes: u64,
     end_offset: u64,
+    writer: UncachedWriter,
+    /// Is given each segment that has been finished.
+    pub(super) lenders: Arc<Lenders>,
+    /// The newest segment so far, if the one before it had something to lend.
+    future_lender: Option<FutureLender>,
+    /// Whether the newest segment has anything to lend.
+    has_places: bool,
 }
 
 impl Segments {
@@ -124,14 +135,21 @@ impl Segments {
             newest.sync_all()?;
             sync_folder(folder).map(|()| newest)
         };
+        let newest = recover().with_context(|| format!("could not sync {}", path.display()))?;
+        // A segment that has been lent must not grow, even if all later ones are lost.
+        let is_lent = newest.metadata()?.nlink() > 1 && !contents.batches.is_empty();
         let segments = Self {
-            newest: recover().with_context(|| format!("could not sync {}", path.display()))?,
+            newest,
             folder: folder.to_owned(),
             ledger,
             first_offsets,
             synced_bytes: contents.intact_bytes,
-            saved_bytes: 0,
+            saved_bytes: if is_lent { SEGMENT_BYTES } else { 0 },
             end_offset,
+            writer: UncachedWriter::default(),
+            lenders: Arc::default(),
+            future_lender: None,
+            has_places: false,
         };
         segments.mark_synced();
         Ok(segments)
@@ -171,15 +189,34 @@ impl Segments {
 
     /// Appends all of `batches` with one fsync, or none of them.
     pub fn append(&mut self, batches: &[Bytes]) -> Result<(), AppendError> {
+        self.append_placed(batches, &[])
+    }
+
+    /// The same, with the places in each batch that can be lent.
+    pub(super) fn append_placed(
+        &mut self,
+        batches: &[Bytes],
+        places: &[Places],
+    ) -> Result<(), AppendError> {
         if self.synced_bytes + self.saved_bytes >= SEGMENT_BYTES {
             self.newest = match create_segment(&self.folder, self.ledger, self.end_offset) {
                 Err(error) if is_shortage(&error) => return Err(AppendError::Shortage(error)),
                 created => created?,
             };
+            if let Some(mut finished) = self.future_lender.take() {
+                finished.add(&frame::sync_marker(self.salt(), self.synced_bytes), &[]);
+                self.lenders.add(finished.finish(self.newest_path()));
+            }
             self.first_offsets.push_back(self.end_offset);
+            // Hashing a segment is wasted on a ledger whose producers lend nothing.
+            if std::mem::take(&mut self.has_places) {
+                let label = self.salt().label();
+                self.future_lender.insert(FutureLender::default()).add(&label, &[]);
+            }
             (self.synced_bytes, self.saved_bytes) = (LABEL_BYTES as u64, 0);
         }
-        match self.write_and_sync(batches) {
+        self.has_places |= places.iter().any(|places| !places.is_empty());
+        match self.write_and_sync(batches, places) {
             Ok(end_bytes) => {
                 self.synced_bytes = end_bytes;
                 self.end_offset += batches.len() as u64;
@@ -202,19 +239,28 @@ impl Segments {
     pub fn retire(&mut self, offset: u64) -> Vec<PathBuf> {
         let kept_from = self.first_offsets.partition_point(|&first| first <= offset);
         let retired = self.first_offsets.drain(..kept_from.saturating_sub(1));
-        retired.map(|first_offset| segment_path(&self.folder, first_offset)).collect()
+        let files = retired.map(|first_offset| segment_path(&self.folder, first_offset));
+        files.inspect(|file| self.lenders.remove(file)).collect()
     }
 
-    fn write_and_sync(&self, batches: &[Bytes]) -> io::Result<u64> {
-        let mut position = self.synced_bytes;
+    fn write_and_sync(&mut self, batches: &[Bytes], places: &[Places]) -> io::Result<u64> {
+        let (mut position, mut headers) = (self.synced_bytes, Vec::new());
         for batch in batches {
-            let header = frame::header(batch, self.salt(), position, self.synced_bytes);
-            self.newest.write_all_at(&header, position)?;
-            self.newest.write_all_at(batch, position + HEADER_BYTES as u64)?;
+            headers.push(frame::header(batch, self.salt(), position, self.synced_bytes));
             position += (HEADER_BYTES + batch.len()) as u64;
         }
+        let frames = || headers.iter().zip(batches);
+        let parts = Vec::from_iter(frames().flat_map(|(header, batch)| [&header[..], batch]));
+        let path = self.newest_path();
+        self.writer.write_at((&self.newest, &path), &parts, self.synced_bytes)?;
         if !planted!("the-embedded-log-is-not-synced") {
             self.newest.sync_data()?;
+        }
+        if let Some(lender) = &mut self.future_lender {
+            for (index, (header, batch)) in frames().enumerate() {
+                lender.add(header, &[]);
+                lender.add(batch, places.get(index).map_or(&[], |places| places));
+            }
         }
         Ok(position)
     }
@@ -225,8 +271,18 @@ impl Segments {
         let _ = self.newest.write_all_at(&sync_marker, self.synced_bytes);
     }
 
+    fn newest_path(&self) -> PathBuf {
+        segment_path(&self.folder, self.first_offsets[self.first_offsets.len() - 1])
+    }
+
     fn salt(&self) -> Salt {
         Salt::new(self.ledger, self.first_offsets[self.first_offsets.len() - 1])
+    }
+}
+
+impl Drop for Segments {
+    fn drop(&mut self) {
+        self.lenders.clear();
     }
 }
 

@@ -137,7 +137,7 @@ impl Config {
     /// The share of that memory for HTTP requests in progress. The largest request fits even on the
     /// smallest node.
     pub fn request_memory_bytes(&self) -> usize {
-        (self.memory_bytes() / 64).clamp(32 << 20, 256 << 20) as usize
+        (self.memory_bytes() / 64).clamp(32 << 20, 1 << 30) as usize
     }
 
     /// The cores that one node should count on.
@@ -181,6 +181,8 @@ impl Config {
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),
             most_traces: usual.most_traces.div_ceil(lanes as u32),
+            // A lane that has the whole load needs room for 50 ms of it from one gateway.
+            post_buffer_bytes: usual.post_buffer_bytes.max(4 * usual.post_buffer_bytes / lanes),
             key_window: self.idempotency_window() + WINDOW_SLACK,
             ..usual
         };

@@ -226,15 +226,16 @@ impl Wanted {
         self
     }
 
-    fn data(&self) -> PartitionData {
+    fn data(&mut self) -> PartitionData {
+        // The partition may have grown between the look at its extent and the read.
+        let read_end = self.batches.last().map_or(0, TopicBatch::end);
         let data = PartitionData::default().with_partition_index(self.index);
-        let data = data.with_records(Some(joined(&self.batches)));
+        let data = data.with_records(Some(joined(std::mem::take(&mut self.batches))));
         let Target { extent, nearer, .. } = match self.target {
             Ok(target) => target,
             Err(error) => return data.with_error_code(error.code()).with_high_watermark(-1),
         };
-        // The partition may have grown between the look at its extent and the read.
-        let end = self.batches.last().map_or(0, TopicBatch::end).max(extent.end).cast_signed();
+        let end = read_end.max(extent.end).cast_signed();
         data.with_high_watermark(end)
             .with_last_stable_offset(end)
             .with_log_start_offset(extent.start.cast_signed())
@@ -243,21 +244,28 @@ impl Wanted {
 }
 
 /// The batches as consumers see them.
-pub(crate) fn joined(batches: &[TopicBatch]) -> Bytes {
-    let mut records = BytesMut::with_capacity(batches.iter().map(|it| it.bytes.len()).sum());
+pub(crate) fn joined(batches: Vec<TopicBatch>) -> Bytes {
+    let all_bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
+    let mut records = BytesMut::new();
     for batch in batches {
         let start = records.len();
-        records.extend_from_slice(&batch.bytes);
+        if batch.bytes.len() == all_bytes {
+            // Results that were rendered for this response alone are not copied.
+            records = batch.bytes.into();
+        } else {
+            records.reserve(all_bytes - start);
+            records.extend_from_slice(&batch.bytes);
+        }
         number_batch(&mut records[start..], batch.first.cast_signed(), batch.history.cast_signed());
     }
     records.freeze()
 }
 
-fn respond(wanted: Vec<Wanted>) -> FetchResponse {
-    let topics = wanted.chunk_by(|left, right| left.topic == right.topic).map(|partitions| {
+fn respond(mut wanted: Vec<Wanted>) -> FetchResponse {
+    let topics = wanted.chunk_by_mut(|left, right| left.topic == right.topic).map(|partitions| {
         let (name, id) = partitions[0].topic.clone();
         let topic = FetchableTopicResponse::default().with_topic(name).with_topic_id(id);
-        topic.with_partitions(partitions.iter().map(Wanted::data).collect())
+        topic.with_partitions(partitions.iter_mut().map(Wanted::data).collect())
     });
     FetchResponse::default().with_responses(topics.collect())
 }

@@ -112,7 +112,7 @@ async fn first_since(
 }
 
 fn record_since(batch: TopicBatch, wanted_ms: i64) -> Option<Found> {
-    let (bytes, mut found) = (joined(&[batch]), None);
+    let (bytes, mut found) = (joined(vec![batch]), None);
     let batch = Batches::new(&bytes).next()?.ok()?;
     let _ = batch.read(&mut Scratch::default(), 0, |record| {
         let timestamp_ms = batch.first_timestamp_ms().saturating_add(record.timestamp_delta_ms);

@@ -6,6 +6,7 @@
 mod allowance;
 mod checkpoints;
 mod clocks;
+mod groups;
 mod leaving;
 mod listening;
 mod outputs;
@@ -41,6 +42,7 @@ use tokio::time::{sleep, timeout};
 pub use self::allowance::Allowance;
 pub use self::checkpoints::LONGEST_CHECKPOINT_WAIT;
 use self::clocks::Clocks;
+use self::groups::Groups;
 pub(crate) use self::listening::Standing;
 pub use self::posting::{Moment, Submission};
 pub use self::posts::WaitingClients;
@@ -70,7 +72,7 @@ const SMALL_READ_KEYS: usize = 32;
 const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
 
 /// Why a request got no answer from the ledger.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Failure {
     /// It had no effect, and may succeed later.
     Unavailable(String),
@@ -120,6 +122,8 @@ pub struct Gateway {
     application: Arc<Application>,
     pub(crate) tickets: Tickets,
     pub(crate) posts: WaitingClients,
+    single_posts: posting::SinglePosts,
+    point_reads: Groups<(), Vec<u8>, Result<ReadAnswer, Failure>>,
     pub(crate) producers: Producers,
     pub(crate) topics: Arc<Logs>,
     /// Every posted request needs a place here before its body is read.
@@ -174,6 +178,8 @@ impl Gateway {
             application,
             tickets: Tickets::new(),
             posts: WaitingClients::default(),
+            single_posts: Groups::new(posting::MOST_SINGLE_POSTS),
+            point_reads: Groups::new(SMALL_READ_KEYS),
             producers: Producers::default(),
             topics: Arc::default(),
             window: Arc::default(),
@@ -299,8 +305,30 @@ impl Gateway {
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
         let waits_ms = &READ_WAITS_MS[usize::from(keys.len() > SMALL_READ_KEYS)..];
         let reply = self.ask_until_room(waits_ms, |it| Read::of_keys(it, keys.to_vec())).await?;
-        let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
-        answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
+        answer_to(keys, &reply)
+    }
+
+    /// As [`Self::read`] of one key. It may go together with others.
+    pub async fn read_one(&self, key: &[u8]) -> Result<ReadAnswer, Failure> {
+        let send = async |keys: Vec<Vec<u8>>| {
+            let read = |ticket| Input::Read(Read::of_keys(ticket, keys.clone()));
+            let reply = self.ask(&READ_WAITS_MS, read).await;
+            if reply.as_ref().is_ok_and(|reply| ReadAnswer::is_deferred(reply)) {
+                return Vec::new();
+            }
+            let answer = reply.and_then(|reply| answer_to(&keys, &reply));
+            let share = |index: usize| {
+                let ReadAnswer { epoch, position, ref rows } =
+                    *answer.as_ref().map_err(Failure::clone)?;
+                Ok(ReadAnswer { epoch, position, rows: vec![rows[index].clone()] })
+            };
+            (0..keys.len()).map(share).collect()
+        };
+        match self.point_reads.run(((), key.to_vec()), send).await {
+            Some(answer) => answer,
+            // Its group's first client has hung up, or the rows were too large together.
+            None => Box::pin(self.read(&[key.to_vec()])).await,
+        }
     }
 
     /// Reads a page of an ordered table, with the same promise.
@@ -497,4 +525,9 @@ impl Gateway {
             State::Waiting(phase) => Err(Failure::Unavailable(format!("the node is {phase}"))),
         }
     }
+}
+
+fn answer_to(keys: &[Vec<u8>], reply: &Bytes) -> Result<ReadAnswer, Failure> {
+    let answer = ReadAnswer::decode(reply).ok().filter(|answer| answer.rows.len() == keys.len());
+    answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
 }

@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::LONGEST_RECEIPT;
 use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, LineResults, Metadata, Post, Request, RequestKey, Seal, Ticket};
 pub use ledgerline_security::pauses::Moment;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::groups::Groups;
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
 use super::{Allowance, Failure, Gateway, READ_WAITS_MS, RESULT_PATIENCE, Running, State};
 use crate::status::Phase;
@@ -23,6 +26,22 @@ const HELD_UP: &str = "the request may have waited so long at this node that its
     send it again, if it has an Idempotency-Time or its window has not passed";
 const NOT_SEALED: &str = "the request is from before the window in which keys are kept, but the \
     ledger is stalled or out of this node's reach, and has not ruled out that an earlier copy runs";
+
+/// The most single events that go together, and the size of the largest.
+pub(super) const MOST_SINGLE_POSTS: usize = 64;
+const LARGEST_SINGLE_BYTES: usize = 4 << 10;
+
+/// The requests of one event that have neither a key nor metadata.
+pub(super) type SinglePosts = Groups<StreamId, Submission, Result<Ran, Failure>>;
+
+/// A request that has run.
+pub(super) struct Ran {
+    pieces: Pieces,
+    /// Where any stored results are.
+    checkpoint_store: Arc<CheckpointStore>,
+    /// When its client is no longer made to wait for those.
+    deadline: Instant,
+}
 
 /// Events that one client posted to one stream.
 pub struct Submission {
@@ -44,6 +63,58 @@ pub struct Submission {
     pub ranges: Vec<Range<usize>>,
 }
 
+impl Submission {
+    fn is_plain_single(&self) -> bool {
+        let Submission { key, sent_ms, metadata, body, ranges, .. } = self;
+        (key, sent_ms) == (&None, &None)
+            && metadata.is_empty()
+            && ranges.len() == 1
+            && body.len() <= LARGEST_SINGLE_BYTES
+    }
+
+    /// One request of these plain single ones, which is as old as the oldest.
+    fn of_singles(mut singles: Vec<Submission>) -> Submission {
+        let (mut body, mut ranges, now) = (Vec::new(), Vec::new(), Moment::now());
+        for single in &singles {
+            let event = &single.body[single.ranges[0].clone()];
+            ranges.push(body.len()..body.len() + event.len());
+            body.extend_from_slice(event);
+        }
+        singles.sort_by_key(|single| now.since(single.received_at));
+        Submission { body: body.into(), ranges, ..singles.pop().expect("a group has a request") }
+    }
+}
+
+impl Ran {
+    /// One for each of its lines.
+    fn by_line(self) -> Vec<Ran> {
+        let Ran { pieces, checkpoint_store, deadline } = self;
+        let mut lines = Vec::new();
+        for (count, results) in pieces {
+            match results {
+                LineResults::Text(text) => text.read(|bytes| {
+                    let mut start = 0;
+                    for end in memchr::memchr_iter(b'\n', bytes).map(|at| at + 1) {
+                        lines.push(LineResults::Text(
+                            text.slice(std::mem::replace(&mut start, end)..end),
+                        ));
+                    }
+                }),
+                LineResults::Stored { partition, first } => {
+                    let numbers = first..first + u64::from(count);
+                    lines.extend(numbers.map(|first| LineResults::Stored { partition, first }));
+                }
+            }
+        }
+        let ran = |line| Ran {
+            pieces: vec![(1, line)],
+            checkpoint_store: checkpoint_store.clone(),
+            deadline,
+        };
+        lines.into_iter().map(ran).collect()
+    }
+}
+
 impl Gateway {
     /// Runs the events in order, unless they have run, and returns their durable results as lines.
     pub async fn post(
@@ -52,10 +123,35 @@ impl Gateway {
         allowance: &Arc<Allowance>,
     ) -> Result<Vec<u8>, Failure> {
         let Submission { key, sent_ms, .. } = submission;
-        match (self.run(submission, allowance).await, key) {
-            (Err(Failure::Expired), Some(key)) => Err(self.seal(key, sent_ms).await),
+        let answer = async {
+            let Ran { pieces, checkpoint_store, deadline } = match submission.is_plain_single() {
+                true => self.run_single(submission).await?,
+                false => Box::pin(self.run(submission, allowance)).await?,
+            };
+            let lines = self.join(pieces, &checkpoint_store, allowance);
+            timeout_at(deadline, lines).await.unwrap_or_else(|_| Err(overdue()))
+        };
+        match (answer.await, key) {
+            (Err(Failure::Expired), Some(key)) => Err(Box::pin(self.seal(key, sent_ms)).await),
             (outcome, _) => outcome,
         }
+    }
+
+    async fn run_single(&self, single: Submission) -> Result<Ran, Failure> {
+        let send = async |singles: Vec<Submission>| {
+            // Each client's own allowance is asked before its line is copied. So one large result
+            // costs the others nothing.
+            let (count, unasked) =
+                (singles.len(), Allowance::new(usize::MAX, &Arc::new(Semaphore::new(0))));
+            match self.run(Submission::of_singles(singles), &unasked).await {
+                Ok(ran) => Vec::from_iter(ran.by_line().into_iter().map(Ok)),
+                Err(failure) => (0..count).map(|_| Err(failure.clone())).collect(),
+            }
+        };
+        let share = self.single_posts.run((single.stream, single), send).await;
+        share.unwrap_or_else(|| {
+            Err(Failure::OutcomeUnknown("the node stopped before the result came".into()))
+        })
     }
 
     /// Has the lane end an expired request, and returns what its client may be told.
@@ -71,7 +167,7 @@ impl Gateway {
         &self,
         submission: Submission,
         allowance: &Arc<Allowance>,
-    ) -> Result<Vec<u8>, Failure> {
+    ) -> Result<Ran, Failure> {
         let received_at = submission.received_at;
         let mut post = self.copy_events(submission);
         self.until_caught_up().await?;
@@ -90,13 +186,15 @@ impl Gateway {
             if let Some(sent_ms) = post.request.sent_ms {
                 self.clocks.admit(sent_ms, waited, &*running.log.order)?;
             }
-            Ok((self.posts.send(post, allowance.clone()), running.checkpoint_store.clone()))
+            Ok((
+                self.posts.send(post, allowance.clone()),
+                Arc::new(running.checkpoint_store.clone()),
+            ))
         };
         let (claim, checkpoint_store) = self.with_replica(send).await??;
-        let answer = async { self.join(claim.answer().await?, &checkpoint_store, allowance).await };
-        timeout(RESULT_PATIENCE, answer).await.unwrap_or_else(|_| {
-            Err(Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}")))
-        })
+        let deadline = Instant::now() + RESULT_PATIENCE;
+        let pieces = timeout_at(deadline, claim.answer()).await.map_err(|_| overdue())??;
+        Ok(Ran { pieces, checkpoint_store, deadline })
     }
 
     /// Says that every lane has logged this epoch.
@@ -149,7 +247,7 @@ impl Gateway {
     async fn join(
         &self,
         pieces: Pieces,
-        checkpoint_store: &ledgerline_checkpoints::CheckpointStore,
+        checkpoint_store: &CheckpointStore,
         allowance: &Allowance,
     ) -> Result<Vec<u8>, Failure> {
         let mut lines = Vec::new();
@@ -168,7 +266,8 @@ impl Gateway {
                         first.saturating_sub(planted!("a-stored-answer-is-off-by-one").into());
                     let numbers = (first..first + u64::from(count), ends[&partition]);
                     let out = (&mut lines, allowance);
-                    self.stored.write_lines(checkpoint_store, partition, numbers, out).await?;
+                    Box::pin(self.stored.write_lines(checkpoint_store, partition, numbers, out))
+                        .await?;
                 }
             }
             if !allowance.covers(lines.len()) {
@@ -177,6 +276,10 @@ impl Gateway {
         }
         Ok(lines)
     }
+}
+
+fn overdue() -> Failure {
+    Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}"))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 //! A request that finds the window full waits its turn with its body unread, which costs next to
 //! nothing. That rides out a burst or a stall. Only a request that waits too long is refused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ struct State {
     answered_bytes: usize,
     /// Requests go by their numbers, which count arrivals.
     arrivals: u64,
-    admitted: BTreeMap<u64, usize>,
+    admitted: HashMap<u64, usize>,
     admitted_bytes: usize,
     waiting: BTreeMap<u64, Waiter>,
     /// Whether a task looks out for requests that have waited too long.
@@ -122,10 +122,20 @@ impl Window {
 
     /// Waits for a place for a request that counts for `bytes`, or returns `None` to refuse it.
     pub async fn enter(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
-        let (admit, admitted) = oneshot::channel();
+        let (admit, admitted);
         let place = {
             let state = &mut *self.0.lock();
             state.arrivals += 1;
+            if state.waiting.is_empty() && state.has_room() {
+                state.admitted.insert(state.arrivals, bytes);
+                state.admitted_bytes += bytes;
+                return Some(Permit {
+                    window: self.clone(),
+                    number: state.arrivals,
+                    was_answered: false,
+                });
+            }
+            (admit, admitted) = oneshot::channel();
             state.waiting.insert(state.arrivals, Waiter { bytes, since: Instant::now(), admit });
             state.admit_waiting();
             if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_watched, true) {
@@ -174,6 +184,11 @@ impl State {
         self.answered_bytes.max(self.least_bytes).min(self.most_bytes)
     }
 
+    /// Before a node's first replica, requests go on to learn that it is starting.
+    fn has_room(&self) -> bool {
+        self.admitted_bytes <= self.limit_bytes() || self.epochs == 0
+    }
+
     fn is_overloaded(&self) -> bool {
         self.refused_at.is_some_and(|at| at.elapsed() < PATIENCE)
     }
@@ -182,8 +197,7 @@ impl State {
     /// newest go first, since the clients of the oldest may give up before their results come.
     fn admit_waiting(&mut self) {
         let is_lifo = self.is_overloaded();
-        // Before a node's first replica, requests go on to learn that it is starting.
-        while (self.admitted_bytes <= self.limit_bytes() || self.epochs == 0)
+        while self.has_room()
             && let Some((number, Waiter { bytes, admit, .. })) =
                 if is_lifo { self.waiting.pop_last() } else { self.waiting.pop_first() }
         {

@@ -1,11 +1,10 @@
 //! Which role may use which route. By default, any request but a read needs the strongest role.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request};
 use axum::http::{HeaderMap, Method, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use ledgerline_config::security::{Grant, Keyring, Role};
@@ -72,19 +71,15 @@ pub(super) async fn check<Next: Future<Output = Response>>(
     ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
 }
 
-/// Turns away a command that is meant for another ledger, before it can do or learn anything.
-pub(super) async fn check_ledger(
-    State(ledger): State<Arc<OnceLock<u64>>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    match request.headers().get(LEDGER_HEADER).zip(ledger.get()) {
-        Some((meant, own)) if *meant != own.to_string() => {
-            let advice = "another ledger runs at this address; stop it, or correct the file";
-            refuse(request, Kind::OtherLedger.because(advice)).await
-        }
-        _ => next.run(request).await,
-    }
+/// Whether a command is meant for another ledger. It is turned away before it can do or learn anything.
+pub(super) fn is_for_another(ledger: &OnceLock<u64>, headers: &HeaderMap) -> bool {
+    let ids = headers.get(LEDGER_HEADER).zip(ledger.get());
+    ids.is_some_and(|(meant, own)| *meant != own.to_string())
+}
+
+pub(super) async fn turn_away(request: Request) -> Response {
+    let advice = "another ledger runs at this address; stop it, or correct the file";
+    refuse(request, Kind::OtherLedger.because(advice)).await
 }
 
 pub(super) async fn refuse(request: Request, refusal: Error) -> Response {

@@ -2,12 +2,17 @@
 
 use std::io::ErrorKind;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
+use futures::future::Either;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -23,6 +28,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::access;
 use super::arrivals::Watched;
 use super::floods::Floods;
 use super::pauses::Connection;
@@ -127,11 +133,20 @@ impl ConnectionSlots {
     }
 }
 
+/// What a port serves.
+#[derive(Clone)]
+pub(super) struct Routes {
+    pub router: Router,
+    /// The ledger's id, once it is known. It is checked outside the router, as each layer of that costs
+    /// every request a copy of all those under it.
+    pub ledger: Arc<OnceLock<u64>>,
+}
+
 /// Serves until `closing`, and then until the requests in progress are answered.
 pub(super) async fn serve(
     listener: TcpListener,
     acceptor: Acceptor,
-    router: Router,
+    router: Routes,
     ConnectionSlots { most, most_after_a_pause, tenure }: ConnectionSlots,
     closing: CancellationToken,
 ) {
@@ -249,26 +264,38 @@ async fn within_tenure(
         }
         std::future::pending().await
     };
+    let eviction = async {
+        tokio::select! {
+            biased;
+            true = has_outstayed => Ending::StrangerEvicted,
+            never = dismiss_reader => never,
+        }
+    };
     tokio::select! {
         biased;
         ending = conversation => ending,
-        true = has_outstayed => Ending::StrangerEvicted,
-        never = dismiss_reader => never,
+        ending = polled_when_woken(eviction) => ending,
     }
+}
+
+/// A task polls all that it waits for, whichever has woken it. This spares each request the locks of
+/// what seldom happens, which all connections share.
+async fn polled_when_woken<T>(seldom: impl Future<Output = T>) -> T {
+    FuturesUnordered::from_iter([seldom]).next().await.expect("it holds a future")
 }
 
 /// A connection's errors are its client's business, so they are not reported.
 async fn converse(
     (socket, about, usage): (TcpStream, Connection, Arc<Use>),
     acceptor: Acceptor,
-    router: Router,
+    Routes { router, ledger }: Routes,
     (closing, sweeps): (CancellationToken, Arc<Notify>),
 ) -> Ending {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
     let evicted = usage.leaving.run_until_cancelled(usage.until_idle(&sweeps));
-    let mut ending = pin!(closing.run_until_cancelled(evicted));
+    let mut ending = pin!(polled_when_woken(closing.run_until_cancelled(evicted)));
     let socket = tokio::select! {
         biased;
         _ = &mut ending => return Ending::StrangerEvicted,
@@ -277,10 +304,13 @@ async fn converse(
     let Ok(Ok(socket)) = socket else { return Ending::Other };
     let (socket, arrival) = Watched::new(socket, about.unread_for);
     let service = TowerToHyperService::new(router);
-    let service = service_fn(|mut request| {
+    let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(usage.clone());
         request.extensions_mut().insert(Connection { unread_for: arrival.age(), ..about.clone() });
-        service.call(request)
+        match access::is_for_another(&ledger, request.headers()) {
+            true => Either::Left(access::turn_away(request.map(Body::new)).map(Ok).boxed()),
+            false => Either::Right(service.call(request)),
+        }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -323,7 +353,8 @@ mod tests {
             Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(address).unwrap()));
         let places =
             ConnectionSlots { most: 2, most_after_a_pause: 2, tenure: Duration::from_millis(5) };
-        let router = Router::new().fallback(async || "alive");
+        let router =
+            Routes { router: Router::new().fallback(async || "alive"), ledger: Arc::default() };
         tokio::spawn(serve(listener, Acceptor::default(), router, places, Default::default()));
         let probe = async || {
             let mut socket = TcpStream::connect(address).await?;
@@ -353,7 +384,8 @@ mod tests {
             let listener = crate::listen("127.0.0.1:0").await.unwrap();
             let (address, router) =
                 (listener.local_addr().unwrap(), Router::new().fallback(handle));
-            let places = ConnectionSlots::within(2, 2);
+            let (router, places) =
+                (Routes { router, ledger: Arc::default() }, ConnectionSlots::within(2, 2));
             tokio::spawn(serve(listener, Acceptor::default(), router, places, Default::default()));
             let send = async |method: &str| {
                 let mut socket = TcpStream::connect(address).await.unwrap();

@@ -45,7 +45,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
-use self::connections::ConnectionSlots;
+use self::connections::{ConnectionSlots, Routes};
 use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
@@ -119,7 +119,7 @@ fn accept(
     places: ConnectionSlots,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    let router = router.layer(middleware::from_fn_with_state(ledger, access::check_ledger));
+    let router = Routes { router, ledger };
     let security = &config.security;
     security.check_http(listener.local_addr()?)?;
     Ok(connections::serve(listener, security.client_acceptor()?, router, places, closing))

@@ -82,14 +82,14 @@ pub(super) async fn read_row(
     let Path(RowPath { table, key }) = path?;
     let mut room = api.reads.enter()?;
     let application = &api.gateway.application().await?;
-    let absent = format!("{table} has no row `{key}`");
+    let absent = || format!("{table} has no row `{key}`");
     let table = find_table(application, &table)?;
     let columns = split_key(uri.path().rsplit('/').next().unwrap_or_default(), table)?;
     let keys = [table
         .key_from_json(&columns.into())
-        .map_err(|error| Kind::NotFound.because(format!("{absent}: {error}")))?];
-    let found = api.gateway.read(&keys).await?;
-    let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent))?;
+        .map_err(|error| Kind::NotFound.because(format!("{}: {error}", absent())))?];
+    let found = api.gateway.read_one(&keys[0]).await?;
+    let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent()))?;
     let mut json = Vec::new();
     // The read may have run in a later version, whose rows have more columns.
     let application = &api.gateway.application().await?;

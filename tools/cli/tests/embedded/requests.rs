@@ -129,3 +129,47 @@ fn no_route_passes_over_a_query_parameter() {
     }
     assert_eq!(json(&client.get("/v1/tables/wallets/rows/1?"))["balance"], 10_000);
 }
+
+/// So many are under way that the gateway sends them through the ledger in groups.
+#[test]
+fn in_a_crowd_each_single_post_and_point_read_gets_its_own_answer() {
+    const CLIENTS: u64 = 400;
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let ask_all = |request: &dyn Fn(u64) -> String| {
+        let mut sockets =
+            Vec::from_iter((0..CLIENTS).map(|_| TcpStream::connect(&client.address).unwrap()));
+        for (number, socket) in (0..).zip(&mut sockets) {
+            socket.write_all(request(number).as_bytes()).unwrap();
+        }
+        let body_of = |mut socket: TcpStream| {
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer).unwrap();
+            json(answer.split_once("\r\n\r\n").unwrap().1)
+        };
+        Vec::from_iter(sockets.into_iter().map(body_of))
+    };
+    let is_sound = |number: u64| number % 7 != 3;
+    let results = ask_all(&|number| {
+        let event =
+            if is_sound(number) { transfer(&format!("t{number}"), 1, 2, 1) } else { "\n".into() };
+        let length = event.len();
+        format!(
+            "POST {TRANSFER} HTTP/1.1\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{event}"
+        )
+    });
+    let rows = ask_all(&|number| {
+        format!("GET /v1/tables/entries/rows/t{number} HTTP/1.1\r\nConnection: close\r\n\r\n")
+    });
+    for ((number, result), row) in (0..).zip(&results).zip(&rows) {
+        let id = is_sound(number).then(|| format!("t{number}"));
+        assert_eq!(
+            [result["id"].as_str(), row["id"].as_str()],
+            [id.as_deref(); 2],
+            "{result} {row}"
+        );
+        assert_eq!(result["status"], if is_sound(number) { "applied" } else { "rejected" });
+    }
+    let applied = (0..CLIENTS).filter(|&number| is_sound(number)).count();
+    assert_eq!(client.balance(1), 10_000 - applied as i64);
+}

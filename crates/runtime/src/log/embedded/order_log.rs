@@ -27,7 +27,7 @@ const MAX_QUEUED_BATCHES: usize = 64;
 /// An answer to a read is closed once it holds this much.
 const ANSWER_BYTES: usize = 4 << 20;
 /// Each compresses about three million small events a second.
-const PACKERS: usize = 3;
+const PACKERS: usize = 4;
 /// A smaller batch is compressed in less time than it takes to hand it to one of those.
 const LARGE_BATCH_BYTES: usize = 64 << 10;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);

@@ -25,6 +25,7 @@ extern crate ledgerline_planted;
 
 mod builds;
 mod context;
+mod covered;
 mod exchange;
 mod executor;
 mod frames;
@@ -43,6 +44,7 @@ mod report;
 mod saving;
 mod scheduler;
 mod schemas;
+mod search;
 mod sequencer;
 mod setup;
 mod shard;

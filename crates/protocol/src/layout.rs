@@ -217,6 +217,9 @@ impl Layout {
     #[inline]
     pub fn ranges(&self) -> u16 {
         match self.shards {
+            // The hub's payloads are between shards, so more ranges take no more messages.
+            1 | 2 if self.scheduler == Scheduler::Hub => 16,
+            shards @ 3..=16 if self.scheduler == Scheduler::Hub => 4 * shards,
             1 | 2 => 8,
             3 => 6,
             shards @ 4..8 if self.halves_shards => 2 * shards,

@@ -13,8 +13,9 @@ use super::mail::Pieces;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
+use crate::schemas::undeclared::SentSchemas;
 use crate::sequencer::events::{Declarer, declare_read, passes_on};
-use crate::transaction::Key;
+use crate::transaction::{Key, Transaction};
 
 /// Which of a batch's events a chunk has.
 #[derive(Default)]
@@ -100,13 +101,12 @@ impl Stretch {
 /// A chunk that has been declared.
 #[derive(Default)]
 pub(crate) struct Chunk {
-    /// Each [`Transaction`](crate::transaction::Transaction). Events that were rejected while being declared have none.
+    /// Each [`Transaction`]. Events that were rejected while being declared have none.
     pub(super) transactions: Bytes,
-    pub(super) count: usize,
-    /// The keys that they declare in each range, and how many those are in all.
+    /// The keys that they declare in each range.
     pub(super) keys: Pieces,
-    pub(super) key_count: usize,
-    pub(super) has_scopes: bool,
+    /// What they add to their epoch's.
+    pub(super) facts: Facts,
     /// As in the batch's [`Declared`](crate::sequencer::declare::Declared).
     pub(super) event_keys: usize,
     pub(super) event_bytes: usize,
@@ -116,7 +116,7 @@ pub(crate) struct Chunk {
 }
 
 pub(super) fn declare(
-    setup @ Setup { layout, .. }: &Setup,
+    setup @ Setup { application, layout, .. }: &Setup,
     (batch, cut): (&Batch, &Cut),
     guard: &dyn Guard,
 ) -> Result<Chunk, Unfinished> {
@@ -125,38 +125,44 @@ pub(super) fn declare(
     let mut keys = Vec::from_iter((0..ranges).map(|_| Vec::with_capacity(80 * events / ranges)));
     let (mut chunk, mut transactions) = (Chunk::default(), Vec::with_capacity(144 * events));
     let (mut declarer, mut parcel) = (Declarer::new(setup, batch, (cut.first, events)), Vec::new());
+    let most_bytes = layout.declared_bytes() * events / batch.events().max(1);
+    let (mut schemas, mut facts) = (SentSchemas::default(), Facts::default());
+    let mut add_key = |key: Key, facts: &mut Facts| {
+        key.write(&mut keys[usize::from(layout.range_of(key.bytes).0)]);
+        facts.keys += 1;
+        if application.is_scope(key.bytes) {
+            facts.add_scope(key.bytes, key.writes);
+        }
+    };
     for stretch in &cut.stretches {
-        let whole = &batch.runs[stretch.run];
-        let records = declarer.declare_run(&stretch.of(whole)?, guard, |event| {
-            let declaration = event.declaration;
-            let mut key_bytes = 0;
-            for (bytes, writes) in declaration.keys() {
-                Key { bytes, writes }.write(&mut keys[usize::from(layout.range_of(bytes).0)]);
-                key_bytes += bytes.len() + 1;
-                chunk.has_scopes |= setup.application.is_scope(bytes);
-            }
-            chunk.count += 1;
-            chunk.event_keys += declaration.keys().len();
-            chunk.event_bytes += event.memory_bytes(key_bytes);
-            event.write(&mut parcel, &mut transactions);
-        })?;
+        let records =
+            declarer.declare_run(&stretch.of(&batch.runs[stretch.run])?, guard, |event| {
+                let declared = || event.declaration.keys();
+                facts.transactions += 1;
+                chunk.event_keys += declared().len();
+                chunk.event_bytes +=
+                    event.memory_bytes(declared().map(|(key, _)| key.len() + 1).sum());
+                if chunk.event_bytes <= most_bytes || event.is_poison {
+                    declared()
+                        .for_each(|(bytes, writes)| add_key(Key { bytes, writes }, &mut facts));
+                    return event.write(&mut parcel, &mut transactions);
+                }
+                facts.has_undeclared = true;
+                event.write_undeclared(batch, &mut schemas, &mut parcel);
+                Transaction::Undeclared(event.origin.partition.stream, &parcel)
+                    .write(&mut transactions);
+            })?;
         if stretch.first == 0 {
             chunk.records.push(records);
         }
     }
-    chunk.key_count = chunk.event_keys;
     for read in batch.transactional_reads().filter(|_| cut.is_last) {
         parcel.clear();
-        declare_read(&setup.application, read, &mut parcel, &mut transactions);
-        let mut declared = Reader(&parcel);
-        for _ in 0..declared.count()? {
-            let key = Key::read(&mut declared)?;
-            key.write(&mut keys[usize::from(layout.range_of(key.bytes).0)]);
-            chunk.key_count += 1;
-            chunk.has_scopes |= setup.application.is_scope(key.bytes);
-        }
-        chunk.count += 1;
+        declare_read(application, read, &mut parcel, &mut transactions);
+        Reader(&parcel).list(Key::read)?.into_iter().for_each(|key| add_key(key, &mut facts));
+        facts.transactions += 1;
     }
+    chunk.facts = facts;
     chunk.keys = keys.into_iter().map(Bytes::from).collect();
     (chunk.transactions, chunk.envelopes) = (transactions.into(), declarer.finish());
     Ok(chunk)
@@ -196,14 +202,15 @@ pub(super) fn run(
 ) -> Result<Ran, Unfinished> {
     let mut runner = Runner::new(setup, facts, spares);
     let mut loans = Vec::from_iter(loans.iter().map(|loan| (Reader(loan), Vec::new())));
-    let mut borrowed = Vec::<Borrowed>::with_capacity(chunk.key_count);
-    let mut uses = Vec::<u32>::with_capacity(chunk.key_count);
+    let mut borrowed = Vec::<Borrowed>::with_capacity(chunk.facts.keys);
+    let mut uses = Vec::<u32>::with_capacity(chunk.facts.keys);
     // For each transaction: its bytes, where its uses end, and whether it is in the frame.
-    let mut sorted = Vec::with_capacity(chunk.count);
+    let mut sorted = Vec::with_capacity(chunk.facts.transactions);
     let (mut transactions, mut slots) = (Reader(&chunk.transactions), Vec::new());
-    for _ in 0..chunk.count {
-        let (start, first_use, mut is_private) = (transactions.0, uses.len(), true);
+    for _ in 0..chunk.facts.transactions {
+        let (start, first_use) = (transactions.0, uses.len());
         let transaction = Opened::read(lane, &mut transactions)?;
+        let mut is_private = !matches!(transaction, Opened::Undeclared(..));
         transaction.each_key(|key| {
             let (range, table) = (setup.layout.range_of(key).0, table_of(key));
             let (loan, copies) = &mut loans[usize::from(range)];
@@ -230,19 +237,20 @@ pub(super) fn run(
                 let Borrowed { table, row, slot, .. } = &mut borrowed[index as usize];
                 slots.push(*slot.get_or_insert_with(|| runner.add_row(*table, row.flatten())));
             }
-            runner.add(transaction, &slots)?;
+            runner.add(transaction, &slots, setup)?;
         }
         sorted.push((&start[..start.len() - transactions.0.len()], uses.len(), is_private));
     }
-    runner.run((runner.len(), room_bytes), setup, guard)?;
+    runner.run((runner.len(), room_bytes), None, setup, guard)?;
 
-    let passed = chunk.count - runner.ran();
-    let mut work =
-        Vec::with_capacity(chunk.transactions.len() / chunk.count.max(1) * passed * 3 / 2);
-    let early_bytes = runner.produced_bytes() / loans.len() + 4 * chunk.key_count / loans.len();
+    let passed = chunk.facts.transactions - runner.ran();
+    let mut work = Vec::with_capacity(
+        chunk.transactions.len() / chunk.facts.transactions.max(1) * passed * 3 / 2,
+    );
+    let early_bytes = runner.produced_bytes() / loans.len() + 4 * chunk.facts.keys / loans.len();
     let mut early = Vec::from_iter(loans.iter().map(|_| Vec::with_capacity(early_bytes)));
     let (mut runner_of, mut first_use, mut ran) =
-        (Vec::with_capacity(chunk.count), 0, runner.ran());
+        (Vec::with_capacity(chunk.facts.transactions), 0, runner.ran());
     for (bytes, end, is_private) in sorted {
         let has_run = is_private && ran > 0;
         ran -= usize::from(has_run);

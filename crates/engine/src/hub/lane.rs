@@ -72,11 +72,6 @@ impl Passage {
         };
         chunks[index] = Some(chunk);
         let Some(mut chunks) = super::take_all(chunks) else { return Ok(None) };
-        if chunks.iter().any(|chunk| chunk.has_scopes) {
-            let reason =
-                "the hub cannot run scopes or indexes yet, so this application needs the planner";
-            return Err(Stop::Corrupt(reason.into()));
-        }
         let (epoch, lane, setup) = (self.epoch, self.lane, shard.context.setup.clone());
         let mut declared = Declared::of(&setup, batch);
         let mut facts = Facts {
@@ -86,8 +81,7 @@ impl Passage {
             ..Facts::default()
         };
         for chunk in &mut chunks {
-            facts.transactions += chunk.count;
-            facts.keys += chunk.key_count;
+            facts.join(&chunk.facts);
             declared.event_keys += chunk.event_keys;
             declared.event_bytes += chunk.event_bytes;
             declared.envelopes.append(&mut chunk.envelopes);
@@ -123,7 +117,9 @@ impl Passage {
     ) -> Result<Option<Outcomes>, Stop> {
         while let Some(mut payloads) = mail.collect(&mut self.awaited, shard)? {
             match std::mem::replace(&mut self.stage, Stage::Over) {
-                Stage::Borrowing(chunks) if chunks.iter().all(|chunk| chunk.count == 0) => {
+                Stage::Borrowing(chunks)
+                    if chunks.iter().all(|chunk| chunk.facts.transactions == 0) =>
+                {
                     return Ok(Some(Outcomes::default()));
                 }
                 Stage::Borrowing(chunks) => self.run(chunks, payloads, (facts, spares), shard)?,
@@ -161,7 +157,7 @@ impl Passage {
                 let own = &pieces[index * each..][..each];
                 by_range[usize::from(lender.0) * each..][..each].clone_from_slice(own);
             }
-            let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.key_count);
+            let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.facts.keys);
             let spares = spares.clone();
             context.spawn_guarded(self.epoch, Urgency::OldestFirst, move |setup, guard| {
                 let ran = chunk::run(

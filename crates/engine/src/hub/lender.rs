@@ -10,11 +10,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{slot_of, table_of};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::{Epoch, Limits, Scan};
+use ledgerline_protocol::{Epoch, RangeId, Scan};
 
 use super::cells::{Cell, LateReturn, Lent, Mention, NO_SUCH_CELL, Source, Supplied};
 use super::facts::Facts;
@@ -26,6 +27,9 @@ use crate::owner::rows::{Asker, Cold, RangeRows, RowHandle};
 /// Only for judging how much work some bytes of keys or rows are.
 const USUAL_ITEM_BYTES: usize = 16;
 
+/// The hub's scans are numbered from their range's id times this.
+pub(super) const SCANS_PER_RANGE: usize = 1 << 32;
+
 /// What has come for a range.
 pub(super) enum Delivery {
     /// The next epoch's keys, chunk by chunk, and clients' scans, each with its number on this shard.
@@ -34,6 +38,8 @@ pub(super) enum Delivery {
     Early(Epoch, Pieces),
     /// An epoch's next late return, if it has transactions, and whether that is its last.
     Late(Epoch, Option<Bytes>, bool),
+    /// The page of the hub's scan with this number.
+    Page(usize, Vec<u8>),
 }
 
 /// What a range has made.
@@ -47,10 +53,9 @@ pub(super) enum Made {
 }
 
 pub(super) struct Lender {
+    id: RangeId,
     slots: Range<u16>,
-    ranges: usize,
-    limits: Limits,
-    lent_epochs: u64,
+    setup: Arc<Setup>,
     marks: Marks,
     unmarked: VecDeque<(Facts, Pieces)>,
     scans: BTreeMap<Epoch, Vec<(usize, Scan)>>,
@@ -83,6 +88,14 @@ struct Answer {
     most_bytes: usize,
     reading: Reading,
     rows: Vec<u8>,
+    /// For each scan, the most that its page may take, and that page once it is here.
+    pages: Vec<(usize, Option<Vec<u8>>)>,
+}
+
+impl Answer {
+    fn can_go_on(&self) -> bool {
+        !self.reading.is_cold && self.pages.iter().all(|(_, page)| page.is_some())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -97,13 +110,12 @@ enum Task {
 }
 
 impl Lender {
-    pub fn new(setup: &Setup, slots: Range<u16>, settled: Epoch) -> Lender {
+    pub fn new(setup: &Arc<Setup>, (id, slots): (RangeId, Range<u16>), settled: Epoch) -> Lender {
         Lender {
-            marks: Marks::new(slots.clone(), setup.ledger),
+            marks: Marks::new(slots.clone(), setup),
             slots,
-            ranges: setup.layout.ranges().into(),
-            limits: setup.layout.limits,
-            lent_epochs: setup.layout.lent_epochs.into(),
+            id,
+            setup: setup.clone(),
             unmarked: VecDeque::new(),
             scans: BTreeMap::new(),
             early: BTreeMap::new(),
@@ -127,6 +139,10 @@ impl Lender {
             }
             Delivery::Early(epoch, pieces) => _ = self.early.insert(epoch, pieces),
             Delivery::Late(epoch, piece, is_last) => _ = self.late.insert(epoch, (piece, is_last)),
+            Delivery::Page(number, page) => {
+                let answer = self.answering.as_mut().expect("an answer waits for its pages");
+                answer.pages[number % SCANS_PER_RANGE].1 = Some(page);
+            }
         }
     }
 
@@ -175,7 +191,7 @@ impl Lender {
             Some(Task::Lend)
         } else if oldest <= self.marked && self.scans.contains_key(&oldest) {
             Some(Task::Scan)
-        } else if self.answering.as_ref().is_some_and(|answer| !answer.reading.is_cold) {
+        } else if self.answering.as_ref().is_some_and(Answer::can_go_on) {
             Some(Task::Answer)
         } else if oldest <= self.returned.min(self.supplied)
             && self.late.contains_key(&oldest)
@@ -202,14 +218,20 @@ impl Lender {
                 Task::TakeLate => self.take_late(rows)?,
             }
         }
-        let last_needed = self.supplied.next().minus(self.lent_epochs);
-        self.marks.forget(last_needed.min(self.settled), self.limits.slice_bytes / self.ranges);
+        let layout = &self.setup.layout;
+        let last_needed = self.supplied.next().minus(layout.lent_epochs.into());
+        let spare_bytes = layout.limits.slice_bytes / usize::from(layout.ranges());
+        self.marks.forget(last_needed.min(self.settled), spare_bytes);
         Ok(())
     }
 
     /// What the rows that an epoch lends from here may take.
     fn loan_bytes(&self, Marked { facts, uses, .. }: &Marked) -> usize {
-        self.limits.loan_bytes(uses.len(), facts.keys, self.ranges)
+        self.setup.layout.limits.loan_bytes(
+            uses.len(),
+            facts.keys,
+            self.setup.layout.ranges().into(),
+        )
     }
 
     fn mark(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
@@ -295,6 +317,7 @@ impl Lender {
         let epoch = self.settled.next();
         let (piece, is_last) = self.late.remove(&epoch).expect("it has come");
         let marked = self.marks.of_mut(epoch);
+        let facts = marked.facts;
         if let Some(piece) = piece {
             let late = LateReturn::read(&piece)?;
             marked.store(late.by_cell, rows)?;
@@ -313,11 +336,13 @@ impl Lender {
                 let row_bytes = late.most_bytes / keys.len().max(1);
                 rows.find(epoch, keys.iter_mut().map(|(key, it)| (&key[..], it)), row_bytes);
                 let (most_bytes, reading) = (late.most_bytes, Reading::default());
-                self.answering = Some(Answer { keys, most_bytes, reading, rows: Vec::new() });
+                let pages = self.start_scans(late.scans, facts, rows)?;
+                self.answering =
+                    Some(Answer { keys, most_bytes, reading, rows: Vec::new(), pages });
             }
         }
         if is_last {
-            if marked.facts.boundary.is_checkpoint() {
+            if facts.boundary.is_checkpoint() {
                 rows.save(epoch);
             }
             self.settled = epoch;
@@ -325,9 +350,32 @@ impl Lender {
         Ok(())
     }
 
+    /// Starts the scans that the hub asks for. A page's last row may go over its share, and only the first
+    /// page may do so by more than that share.
+    fn start_scans(
+        &self,
+        asked: &[u8],
+        facts: Facts,
+        rows: &mut RangeRows,
+    ) -> Result<Vec<(usize, Option<Vec<u8>>)>, Malformed> {
+        let (mut reader, mut scans, mut shares) = (Reader(asked), Vec::new(), Vec::new());
+        while !reader.is_empty() {
+            let scan = Scan::read(&mut reader)?;
+            if !(self.setup.can_scan(&scan) && self.slots.contains(&slot_of(&scan.start))) {
+                return Err(Malformed("a round has a scan that its range cannot answer"));
+            }
+            shares.push(if scans.is_empty() { usize::MAX } else { 2 * scan.most_bytes + 2 });
+            scans.push((usize::from(self.id.0) * SCANS_PER_RANGE + scans.len(), scan));
+        }
+        Ok(shares
+            .into_iter()
+            .zip(rows.scan((facts.epoch, facts.time), Asker::Round, scans))
+            .collect())
+    }
+
     fn answer(&mut self, rows: &mut RangeRows) {
         let Facts { epoch, time, .. } = self.marks.of(self.settled.next()).facts;
-        let Some(Answer { keys, most_bytes, reading, rows: out }) = &mut self.answering else {
+        let Some(Answer { keys, most_bytes, reading, rows: out, .. }) = &mut self.answering else {
             return;
         };
         let unread = keys[reading.next..].iter_mut().map(|(key, handle)| (&key[..], handle));
@@ -340,7 +388,12 @@ impl Lender {
         });
         reading.is_cold = read.is_err();
         if let Some(answer) = self.answering.take_if(|answer| !answer.reading.is_cold) {
-            self.made.push((epoch, Made::Supply(answer.rows.into())));
+            let mut out = Vec::with_capacity(answer.rows.len() + 4);
+            out.put_bytes(&answer.rows);
+            for (most_bytes, page) in answer.pages {
+                out.put_optional(page.as_deref().filter(|page| page.len() <= most_bytes));
+            }
+            self.made.push((epoch, Made::Supply(out.into())));
         }
     }
 }

@@ -3,20 +3,26 @@
 //! A row goes to its transaction's lane if no transaction of this epoch or the window before it may
 //! write it, or if only that transaction uses it and no earlier epoch of the window may write it.
 //! Otherwise it is *shared*. Earlier readers never matter, as they have their copies.
+//!
+//! A scope is always shared. A row within one is *withheld* if the window may write it through that scope,
+//! or if this epoch both has that scope and may write the row. The hub then asks for it in its turn.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use ledgerline_api::erased::slot_of;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{TableId, slot_of, table_of};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cells::{Cell, Row};
 use super::facts::Facts;
+use crate::Setup;
 use crate::owner::rows::RowHandle;
 use crate::transaction::Key;
 
@@ -36,6 +42,10 @@ pub(super) struct Marks {
     /// Consecutive ones, oldest first.
     epochs: VecDeque<Marked>,
     spare: Vec<Marked>,
+    /// For each table, the last epoch that had a scope there, and the last that might write any of its rows.
+    scoped_in: Vec<Epoch>,
+    wholly_written_in: Vec<Epoch>,
+    application: Arc<Application>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +105,8 @@ pub(super) enum State {
     Inherited,
     /// Wherever it is, the hub must ask for it.
     Withheld,
+    /// The key is a scope, and has no row.
+    Scope,
 }
 
 impl Mark {
@@ -102,7 +114,8 @@ impl Mark {
     #[inline]
     pub fn is_shared(&self) -> bool {
         let may_write = self.may_write && !planted!("a-row-with-one-writer-is-private");
-        matches!(self.state, State::Inherited | State::Withheld) || may_write && self.uses > 1
+        matches!(self.state, State::Inherited | State::Withheld | State::Scope)
+            || may_write && self.uses > 1
     }
 
     #[inline]
@@ -125,10 +138,13 @@ impl Mark {
 }
 
 impl Marks {
-    pub fn new(slots: Range<u16>, seed: u64) -> Marks {
+    pub fn new(slots: Range<u16>, Setup { application, ledger, .. }: &Setup) -> Marks {
         Marks {
             slots,
-            seed,
+            seed: *ledger,
+            scoped_in: vec![Epoch(0); application.tables().len()],
+            wholly_written_in: vec![Epoch(0); application.tables().len()],
+            application: application.clone(),
             newer: HashTable::new(),
             older: HashTable::new(),
             older_until: Epoch(0),
@@ -138,7 +154,7 @@ impl Marks {
     }
 
     /// Gives the next epoch's keys their cells. There is a piece for each chunk.
-    pub fn mark(&mut self, facts: Facts, pieces: &[Bytes]) -> Result<&mut Marked, Malformed> {
+    pub fn mark(&mut self, facts: Facts, pieces: &[Bytes]) -> Result<(), Malformed> {
         if self.older_until <= facts.lent_after {
             self.older.clear();
             std::mem::swap(&mut self.older, &mut self.newer);
@@ -157,7 +173,75 @@ impl Marks {
         }
         marked.handles.resize(marked.cells.len(), RowHandle::default());
         self.epochs.push_back(marked);
-        Ok(self.epochs.back_mut().expect("it has just been added"))
+        let tables = (0..=u8::MAX).map(TableId).zip(&mut self.scoped_in);
+        for ((table, scoped_in), written_in) in tables.zip(&mut self.wholly_written_in) {
+            if facts.has_undeclared || facts.scoped.contains(table) {
+                *scoped_in = facts.epoch;
+            }
+            if facts.has_undeclared || facts.wholly_written.contains(table) {
+                *written_in = facts.epoch;
+            }
+        }
+        if self.scoped_in.iter().any(|&epoch| epoch > facts.lent_after) {
+            self.mark_scopes(&facts);
+        }
+        Ok(())
+    }
+
+    /// Finds the newest epoch's scopes, and withholds the rows that conflict with any of the window's.
+    fn mark_scopes(&mut self, facts: &Facts) {
+        let is_in_window = |epoch: Epoch| match planted!("a-scope-conflicts-only-in-its-epoch") {
+            true => epoch == facts.epoch,
+            false => epoch > facts.lent_after,
+        };
+        for cell in 0..self.of(facts.epoch).cells.len() {
+            let Marked { keys, cells, .. } = self.of(facts.epoch);
+            let (key, may_write) = (cells[cell].key(keys), cells[cell].may_write);
+            let table = usize::from(table_of(key).0);
+            if !self.scoped_in.get(table).copied().is_some_and(is_in_window) {
+                continue;
+            }
+            let conflicts_with = |(ago, parent): (u32, Mark)| {
+                let written_ago = ago + u32::from(parent.written_epochs_ago);
+                parent.may_write
+                    || ago == 0 && may_write && !planted!("a-look-up-runs-beside-a-private-writer")
+                    || parent.written_epochs_ago > 0
+                        && is_in_window(facts.epoch.minus(written_ago.into()))
+            };
+            let schema = &self.application.tables()[table];
+            let state = if schema.is_scope(key) {
+                State::Scope
+            } else if is_in_window(self.wholly_written_in[table])
+                || may_write && facts.wholly_scoped.contains(schema.id())
+                || schema
+                    .parent_of(key)
+                    .and_then(|it| self.latest(it, facts))
+                    .is_some_and(conflicts_with)
+            {
+                State::Withheld
+            } else {
+                continue;
+            };
+            self.of_mut(facts.epoch).cells[cell].state = state;
+        }
+    }
+
+    /// A key's newest mark in the window of the newest epoch, and how many epochs ago that was made.
+    fn latest(&self, key: &[u8], facts: &Facts) -> Option<(u32, Mark)> {
+        let (hash, mut found) = (xxh3_64_with_seed(key, self.seed) as u32, None);
+        let mut is_same = |latest: &Latest| {
+            let ago = (facts.epoch.0 as u32).wrapping_sub(latest.epoch);
+            if latest.hash == hash && facts.epoch.minus(ago.into()) > facts.lent_after {
+                let Marked { keys, cells, .. } = self.of(facts.epoch.minus(ago.into()));
+                found =
+                    Some((ago, cells[latest.cell as usize])).filter(|(_, it)| it.key(keys) == key);
+            }
+            found.is_some()
+        };
+        self.newer
+            .find(widen(hash), &mut is_same)
+            .or_else(|| self.older.find(widen(hash), is_same));
+        found
     }
 
     fn mark_chunk(&mut self, piece: Range<usize>, marked: &mut Marked) -> Result<(), Malformed> {

@@ -20,6 +20,7 @@ mod facts;
 mod host;
 mod lane;
 mod lender;
+mod look_ups;
 mod mail;
 mod marks;
 mod owner;

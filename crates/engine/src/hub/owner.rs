@@ -8,11 +8,11 @@ use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::{Epoch, LaneId, Name, RangeId, Scan, Step};
 
 use super::facts::Facts;
-use super::lender::{Delivery, Lender, Made};
+use super::lender::{Delivery, Lender, Made, SCANS_PER_RANGE};
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, deal, name};
 use super::{Product, take_all};
 use crate::context::Urgency;
-use crate::owner::rows::LentRange;
+use crate::owner::rows::{Asker, LentRange};
 use crate::owner::scans::Scans;
 use crate::shard::Shard;
 use crate::{Fetched, Stop};
@@ -62,7 +62,7 @@ impl Owner {
     pub fn new(Shard { context, .. }: &Shard) -> Owner {
         let settled = context.done;
         let ranges = context.layout().ranges_of(context.shard()).map(|(id, slots)| {
-            let lender = Some(Box::new(Lender::new(&context.setup, slots, settled)));
+            let lender = Some(Box::new(Lender::new(&context.setup, (id, slots), settled)));
             Home { id, lender, inbox: Vec::new(), settled }
         });
         let (epochs, scans) = (BTreeMap::new(), Scans::default());
@@ -114,6 +114,7 @@ impl Owner {
     ) -> Result<(), Malformed> {
         let Some(owed) = self.epochs.get_mut(&epoch) else { return Ok(()) };
         if let Some(lanes) = mail.collect(&mut owed.early, shard)? {
+            make_way(lanes.iter().flatten(), shard);
             let mut early = vec![Pieces::new(); self.ranges.len()];
             lanes.iter().try_for_each(|pieces| deal(pieces, &mut early))?;
             for (home, pieces) in self.ranges.iter_mut().zip(early) {
@@ -121,6 +122,7 @@ impl Owner {
             }
         }
         if let Some(mut pieces) = mail.collect(&mut owed.late, shard)?.and_then(|mut it| it.pop()) {
+            make_way(pieces.iter(), shard);
             // The hub adds an empty piece if it asks for rows.
             let is_last = pieces.pop_if(|last| last.is_empty()).is_none();
             (pieces.len() == self.ranges.len()).then_some(()).ok_or(MISSHAPEN)?;
@@ -140,11 +142,14 @@ impl Owner {
             return Ok(false);
         }
         while self.admit(shard) {}
+        let needs_room = shard.rows.need_room(&shard.context);
         let rows_per_job = shard.context.settings().rows_per_job;
         let (mut group, mut group_rows, mut has_spawned) = (Vec::new(), 0, false);
         for (index, home) in self.ranges.iter_mut().enumerate() {
             let Some(lender) = &mut home.lender else { continue };
-            home.inbox.drain(..).for_each(|delivery| lender.deliver(delivery));
+            // An epoch may have any number of slices, so those wait while the rows fill the memory.
+            let can_come = |it: &mut _| !(needs_room && matches!(it, Delivery::Late(.., false)));
+            home.inbox.extract_if(.., can_come).for_each(|delivery| lender.deliver(delivery));
             lender.review_fetches(|epoch| shard.rows.are_fetched(epoch));
             let Some(pending_rows) = lender.pending_rows() else { continue };
             let lender = home.lender.take().expect("it was here just now");
@@ -225,7 +230,20 @@ impl Owner {
     /// The state store has read rows, or a page.
     pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
         let Some(page) = shard.rows.fill(fetched) else { return Ok(()) };
+        if page.asker == Asker::Round {
+            let index = page.index / SCANS_PER_RANGE - usize::from(self.ranges[0].id.0);
+            self.ranges[index].inbox.push(Delivery::Page(page.index, page.bytes));
+            return Ok(());
+        }
         self.scans.handle_page((page.epoch, page.index), page.bytes, shard)
+    }
+}
+
+/// Large returns could take a resident table far past its room at once, so it leaves before they are stored.
+fn make_way<'a>(pieces: impl Iterator<Item = &'a Bytes>, Shard { rows, context, .. }: &mut Shard) {
+    let bytes: usize = pieces.map(Bytes::len).sum();
+    if bytes > context.layout().limits.slice_bytes / 2 {
+        rows.evict_unfit(&[bytes; 1 << u8::BITS], context);
     }
 }
 

@@ -4,16 +4,19 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use ledgerline_api::erased::{EventHead, Frame, PackedKeys, Progress, Slot};
-use ledgerline_protocol::LaneId;
+use ledgerline_api::erased::{
+    EventHead, Frame, LookUps, PackedKeys, Progress, Slot, StreamId, TableId, table_of,
+};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{LaneId, Scan};
 
 use super::facts::Facts;
-use crate::Setup;
-use crate::frames::{self, Watch};
+use super::look_ups::LookedUp;
+use crate::frames::{self, Round, Watch};
 use crate::guard::{Guard, Origin, Unfinished};
 use crate::transaction::{Key, Transaction, put_read_outcome};
+use crate::{Setup, search};
 
 /// No more frames than this are kept for their memory.
 const MOST_SPARE_FRAMES: usize = 16;
@@ -22,7 +25,9 @@ const MOST_SPARE_FRAMES: usize = 16;
 #[derive(Clone, Copy)]
 pub(super) enum Opened<'a> {
     Event(EventHead, &'a [u8]),
-    /// Its keys.
+    /// An event whose keys its lane had no room for.
+    Undeclared(StreamId, &'a [u8]),
+    /// Its keys, and the scan of a search.
     Read(&'a [u8]),
     DeferredRead,
 }
@@ -38,7 +43,7 @@ impl<'a> Opened<'a> {
             }
             Transaction::Read(keys) => Ok(Opened::Read(keys)),
             Transaction::DeferredRead => Ok(Opened::DeferredRead),
-            Transaction::Undeclared(..) => Err(Malformed("an undeclared event was lent rows")),
+            Transaction::Undeclared(stream, record) => Ok(Opened::Undeclared(stream, record)),
         }
     }
 
@@ -57,7 +62,7 @@ impl<'a> Opened<'a> {
                 let mut keys = Reader(keys);
                 (0..keys.count()?).try_for_each(|_| each(Key::read(&mut keys)?.bytes))
             }
-            Opened::DeferredRead => Ok(()),
+            Opened::Undeclared(..) | Opened::DeferredRead => Ok(()),
         }
     }
 }
@@ -97,6 +102,9 @@ struct Read {
     events: usize,
     /// `None` if it is deferred already.
     slots: Option<Range<usize>>,
+    search: Option<Box<Scan>>,
+    /// Whether it is a search that may yet miss rows.
+    may_miss: bool,
 }
 
 /// Some consecutive transactions' outcomes, each as a byte string.
@@ -139,7 +147,7 @@ impl Runner {
 
     /// Adds a slot.
     #[inline]
-    pub fn add_row(&mut self, table: ledgerline_api::erased::TableId, row: Option<&[u8]>) -> Slot {
+    pub fn add_row(&mut self, table: TableId, row: Option<&[u8]>) -> Slot {
         self.lent_bytes += row.map_or(0, <[u8]>::len);
         self.frame_mut().add_row(table, row)
     }
@@ -153,19 +161,35 @@ impl Runner {
 
     /// Adds a transaction, with a slot for each of its keys.
     #[inline]
-    pub fn add(&mut self, transaction: Opened, slots: &[Slot]) -> Result<(), Malformed> {
+    pub fn add(
+        &mut self,
+        transaction: Opened,
+        slots: &[Slot],
+        setup: &Setup,
+    ) -> Result<(), Malformed> {
         let (events, start) = (self.frame().events(), self.read_slots.len());
+        let mut read = Read { events, slots: None, search: None, may_miss: false };
         match transaction {
             Opened::Event(head, packed) => {
                 let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
                 return added.map_err(|_| Malformed("an event does not fit its stream or rows"));
             }
-            Opened::Read(_) => {
+            Opened::Undeclared(..) => return Err(Malformed("an undeclared event was lent rows")),
+            Opened::Read(keys) => {
                 self.read_slots.extend_from_slice(slots);
-                self.reads.push(Read { events, slots: Some(start..self.read_slots.len()) });
+                read.slots = Some(start..self.read_slots.len());
+                read.search = search::scan_of(keys, &setup.application)?.map(Box::new);
+                read.may_miss = read.search.is_some();
             }
-            Opened::DeferredRead => self.reads.push(Read { events, slots: None }),
+            Opened::DeferredRead => {}
         }
+        if read.may_miss {
+            transaction.each_key(|scope| {
+                self.frame_mut().watch_table(table_of(scope));
+                Ok(())
+            })?;
+        }
+        self.reads.push(read);
         Ok(())
     }
 
@@ -193,32 +217,75 @@ impl Runner {
         }
     }
 
-    /// Runs transactions until `until` of them have run, or they have produced more than `room_bytes`.
+    /// Runs transactions until `until` of them have run, they have produced more than `room_bytes`, or one
+    /// misses a row in its scopes. Then it scouts the later ones for what they will miss.
+    ///
+    /// Those with scopes need what has been looked up, and the number of the round.
     pub fn run(
         &mut self,
         (until, room_bytes): (usize, usize),
+        scopes: Option<(&LookedUp, u32)>,
         setup: &Setup,
         guard: &dyn Guard,
     ) -> Result<Progress, Unfinished> {
-        let watch = Watch::new(guard, self.facts.epoch, self.facts.calendar);
-        while self.ran() < until {
-            if self.produced_bytes() > room_bytes {
-                return Ok(Progress::Full);
-            }
+        let (looked_up, limits) = (scopes.map(|(looked_up, _)| looked_up), &setup.layout.limits);
+        let rows_at_hand = &|packed: &[u8]| {
+            looked_up.map(|rows| rows.copy_for(packed, &setup.application)).unwrap_or_default()
+        };
+        let plain = Watch::new(guard, self.facts.epoch, self.facts.calendar);
+        let watch = |is_scout| {
+            scopes.map_or(plain, |(_, number)| {
+                plain.in_round(Round { number, is_scout, rows_at_hand })
+            })
+        };
+        let mut progress = Progress::Done;
+        while progress == Progress::Done && self.ran() < until {
             let reads = self.read_ends.len();
             let next_read = self.reads.get(reads).map_or(usize::MAX, |read| read.events);
-            if next_read == self.frame().applied() {
-                self.read(setup);
+            if self.produced_bytes() > room_bytes {
+                return Ok(Progress::Full);
+            } else if next_read == self.frame().applied() {
+                progress = self.read(looked_up, setup)?;
                 continue;
             }
-            let (until, room_bytes) = (until - reads, room_bytes - self.read_outcomes.len());
-            match self.frame_mut().apply(until.min(next_read), room_bytes, None, &watch) {
-                Progress::Held => return Err(Unfinished::Held),
-                Progress::Done => {}
-                stopped => return Ok(stopped),
+            let (events, room_bytes) =
+                (next_read.min(until - reads), room_bytes - self.read_outcomes.len());
+            let look_ups = looked_up.map(|rows| rows as &dyn LookUps);
+            progress = self.frame_mut().apply(events, room_bytes, look_ups, &watch(false));
+            if let Some(rows) = looked_up.filter(|_| progress == Progress::Missed) {
+                let reads =
+                    (reads..).take_while(|&read| self.place_of(read) < until).count() + reads;
+                let bounds = (until - reads, limits.slice_bytes);
+                progress =
+                    self.frame_mut().scout(bounds, rows, || rows.has_room(limits), &watch(true));
             }
         }
-        Ok(Progress::Done)
+        match looked_up.filter(|_| progress == Progress::Missed) {
+            Some(rows) => self.scout_searches(rows, setup)?,
+            None if progress == Progress::Held => return Err(Unfinished::Held),
+            None => {}
+        }
+        Ok(progress)
+    }
+
+    /// A read's place among the transactions.
+    fn place_of(&self, read: usize) -> usize {
+        self.reads.get(read).map_or(usize::MAX, |it| it.events + read)
+    }
+
+    /// Tries the searches that are still to come on the rows as they are now, for what they miss.
+    fn scout_searches(&mut self, rows: &LookedUp, setup: &Setup) -> Result<(), Malformed> {
+        let frame = self.frame.as_mut().expect("a runner has a frame");
+        for read in self.reads[self.read_ends.len()..].iter_mut().filter(|read| read.may_miss) {
+            let Some(scan) = read.search.as_deref().filter(|_| rows.has_room(&setup.layout.limits))
+            else {
+                break;
+            };
+            rows.begin_event();
+            search::find(scan.clone(), &frame.view(rows))?;
+            read.may_miss = rows.has_missed();
+        }
+        Ok(())
     }
 
     /// Whether the reads that were answered have taken the epoch's share, so that only small ones still are.
@@ -236,30 +303,43 @@ impl Runner {
     }
 
     /// Answers the next read, or defers it if it is large and others have taken the epoch's share.
-    fn read(&mut self, setup @ Setup { layout, .. }: &Setup) {
-        let defers_reads = self.defers_reads(setup);
-        let (frame, out) = (self.frame.as_ref().expect("it has one"), &mut self.read_outcomes);
-        let slots = self.reads[self.read_ends.len()].slots.clone().map(|it| &self.read_slots[it]);
-        let bytes = |slot: &Slot| frame.value(*slot).map_or(0, <[u8]>::len);
-        let has_room = |slots: &&[Slot]| {
-            !defers_reads
-                || slots.iter().map(bytes).sum::<usize>() <= layout.limits.small_read_bytes()
+    fn read(&mut self, looked_up: Option<&LookedUp>, setup: &Setup) -> Result<Progress, Malformed> {
+        let most_bytes = if self.defers_reads(setup) {
+            setup.layout.limits.small_read_bytes()
+        } else {
+            usize::MAX
         };
-        match slots.filter(has_room) {
-            Some(slots) => {
-                let start = out.len();
+        let (frame, out) = (self.frame.as_mut().expect("it has one"), &mut self.read_outcomes);
+        let (read, start) = (&mut self.reads[self.read_ends.len()], out.len());
+        let bytes = |slot: &Slot| frame.value(*slot).map_or(0, <[u8]>::len);
+        let has_room = |slots: &&[Slot]| slots.iter().map(bytes).sum::<usize>() <= most_bytes;
+        let slots = read.slots.clone().map(|slots| &self.read_slots[slots]).filter(has_room);
+        match (slots, &read.search) {
+            (None, _) => out.put_bytes(&[]),
+            (Some(slots), None) => {
                 put_read_outcome(out, slots.iter().map(|&it| (it.0 as usize, frame.value(it))));
                 self.read_bytes += out.len() - start + slots.len() * KEY_OVERHEAD_BYTES;
             }
-            None => out.put_bytes(&[]),
+            (Some(_), Some(scan)) => {
+                let rows = looked_up.ok_or(Malformed("a search has no scopes"))?;
+                rows.begin_event();
+                let outcome = search::find(Scan::clone(scan), &frame.view(rows))?;
+                if rows.has_missed() {
+                    read.may_miss = false;
+                    return Ok(Progress::Missed);
+                }
+                out.put_bytes(if outcome.len() <= most_bytes { &outcome } else { &[] });
+                self.read_bytes += outcome.len();
+            }
         }
         self.read_ends.push(out.len());
+        Ok(Progress::Done)
     }
 
     /// The outcomes of some transactions that have run.
     pub fn outcomes(&self, transactions: Range<usize>, setup: &Setup) -> Outcomes {
         let frame = self.frame();
-        let place_of = |read: usize| self.reads.get(read).map_or(usize::MAX, |it| it.events + read);
+        let place_of = |read| self.place_of(read);
         let mut read = (0..).take_while(|&read| place_of(read) < transactions.start).count();
         let (mut bodies, mut writes) = (Vec::with_capacity(32 * transactions.len()), 0u128);
         let mut events = 0;

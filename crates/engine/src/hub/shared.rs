@@ -20,8 +20,9 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
 use super::Product;
-use super::cells::LateReturn;
+use super::cells::{LateReturn, Mention};
 use super::facts::Facts;
+use super::look_ups::LookedUp;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
 use super::slice::{Carried, Slice, Work};
 use crate::Setup;
@@ -91,6 +92,9 @@ pub(crate) struct Run {
     asked: Vec<Vec<Slot>>,
     /// The size of the rows that rounds have brought for this slice.
     asked_bytes: usize,
+    looked_up: LookedUp,
+    /// How many rounds and later slices it has had.
+    rounds: u32,
 }
 
 /// A run whose transactions have all been applied.
@@ -117,12 +121,31 @@ pub(super) fn begin(
     (work, supplies): (Vec<(LaneId, Bytes)>, Vec<Bytes>),
 ) -> Result<Product, Unfinished> {
     let runner = Runner::new(setup, facts, &spares);
-    let (mut slice, work, carried) = Slice::load(setup, runner, work, &supplies)?;
+    let (mut slice, work, carried) = if facts.has_undeclared {
+        let skip =
+            |it: Opened, mentions: &mut Reader| it.each_key(|_| Mention::read(mentions).map(drop));
+        let mut work = Work::read(work, skip)?;
+        let all = 0..work.len();
+        (Slice::cut(setup, runner, &mut work, all)?, work, Vec::new())
+    } else {
+        Slice::load(setup, runner, work, &supplies)?
+    };
     if turnstile.lock().next_ticket < ticket {
         slice.runner.prepare(guard)?;
     }
-    let (turn, asked) = (None, Vec::new());
-    let run = Run { facts, spares, work, slice, carried, turn, asked, asked_bytes: 0 };
+    let (turn, asked, looked_up) = (None, Vec::new(), LookedUp::new(setup));
+    let run = Run {
+        facts,
+        spares,
+        work,
+        slice,
+        carried,
+        turn,
+        asked,
+        asked_bytes: 0,
+        looked_up,
+        rounds: 0,
+    };
     match turnstile.arrive(ticket, Box::new(run)) {
         Some(run) => run.take_turn(setup, guard),
         None => Ok(Product::Queued),
@@ -162,9 +185,14 @@ impl Run {
         setup: &Setup,
         guard: &dyn Guard,
     ) -> Result<Product, Unfinished> {
+        self.rounds += 1;
+        if self.looked_up.has_asked() {
+            self.looked_up.learn(answers, setup)?;
+            return self.go_on(setup, guard);
+        }
         let asked = std::mem::take(&mut self.asked);
         for (range, answer) in answers {
-            let (mut reader, mut slots) = (Reader(answer), asked[*range].iter());
+            let (mut reader, mut slots) = (Reader(Reader(answer).bytes()?), asked[*range].iter());
             while !reader.is_empty() {
                 let slot = slots.next().ok_or(Malformed("the hub was given too many rows"))?;
                 self.slice.fill(*slot, reader.optional()?);
@@ -182,13 +210,17 @@ impl Run {
         while progress == Progress::Done
             && let Some(until) = self.runnable(setup)?
         {
-            progress = self.slice.runner.run((until, room_bytes), setup, guard)?;
+            let has_scopes = self.facts.has_undeclared || !self.facts.scoped.is_empty();
+            let scopes = has_scopes.then_some((&self.looked_up, self.rounds));
+            progress = self.slice.runner.run((until, room_bytes), scopes, setup, guard)?;
         }
         let (ran, first) = (self.slice.runner.ran(), self.slice.first);
         if first + ran == self.work.len() {
             return Ok(self.end_turn(setup));
         }
-        let is_full = progress == Progress::Full || self.asked_bytes > limits.slice_bytes;
+        let is_full = progress == Progress::Full
+            || self.asked_bytes > limits.slice_bytes
+            || self.looked_up.bytes > limits.looked_up_bytes();
         let mut outcomes = Vec::new();
         let mut returns = vec![LateReturn::default(); setup.layout.ranges().into()];
         if ran == self.slice.runner.len() || is_full && ran > 0 {
@@ -197,9 +229,13 @@ impl Run {
             let mut runner = Runner::new(setup, self.facts, &self.spares);
             runner.read_bytes = self.slice.runner.read_bytes;
             let next = first + ran..self.work.len().min(first + 3 * ran + 8);
-            (self.slice, self.asked_bytes) = (Slice::cut(setup, runner, &self.work, next)?, 0);
+            (self.slice, self.asked_bytes) = (Slice::cut(setup, runner, &mut self.work, next)?, 0);
+            (self.looked_up, progress) = (LookedUp::new(setup), Progress::Done);
         }
-        self.ask(&mut returns, setup)?;
+        match progress {
+            Progress::Missed => self.looked_up.ask(&mut returns, setup),
+            _ => self.ask(&mut returns, setup)?,
+        }
         let parcels = Parcels::new(outcomes, returns, first + ran);
         Ok(Product::Paused(self, parcels))
     }
@@ -239,7 +275,7 @@ impl Run {
     /// The missing rows that one of the slice's transactions needs, with their keys.
     fn lacks(&self, transaction: usize, setup: &Setup) -> Result<Vec<(Slot, &[u8])>, Malformed> {
         let (mut slots, mut lacks) = (self.slice.slots_of(transaction).iter(), Vec::new());
-        let opened = self.work.open(self.slice.first + transaction)?;
+        let opened = self.slice.open(transaction, &self.work)?;
         let (application, is_hopeless) =
             (&setup.application, self.is_hopeless(transaction, opened, setup));
         opened.each_key(|key| {
@@ -283,7 +319,7 @@ impl Run {
         let Run { work, slice, turn, .. } = *self;
         let (turnstile, mut kept) = turn.expect("it has had its turn");
         let applied = Applied { slice: Arc::new(slice), lanes: work.lanes };
-        if applied.slice.first == 0 && applied.slice.missing_count == 0 {
+        if applied.slice.has_all_cells() {
             kept.push_back(applied.slice.clone());
         }
         match turnstile.leave(kept) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Slot, table_of};
+use ledgerline_api::erased::{Declaration, Slot, table_of};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -14,6 +14,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::cells::{Cell, LateReturn, Mention, NO_SUCH_CELL, Source, Supplied};
 use super::runner::{Opened, Runner};
 use crate::Setup;
+use crate::schemas::undeclared::ReceivedSchemas;
+use crate::sequencer::events::declare_again;
+use crate::transaction::Transaction;
 
 const NO_SLOT: Slot = Slot(u32::MAX);
 /// A later slice ends at about this many keys.
@@ -27,6 +30,7 @@ pub(super) struct Work {
     places: Vec<(u32, u32)>,
     /// The lanes that have any, each with its own.
     pub lanes: Vec<(LaneId, Range<usize>)>,
+    schemas: ReceivedSchemas,
 }
 
 impl Work {
@@ -34,14 +38,33 @@ impl Work {
         self.places.len()
     }
 
-    pub fn open(&self, transaction: usize) -> Result<Opened<'_>, Malformed> {
-        let (piece, start) = self.places[transaction];
-        let (lane, piece) = &self.pieces[piece as usize];
-        Opened::read(*lane, &mut Reader(&piece[start as usize..]))
+    /// Finds the transactions in the lanes' pieces. It gives `each` of them, with the reader of its mentions.
+    #[inline(always)]
+    pub fn read(
+        pieces: Vec<(LaneId, Bytes)>,
+        mut each: impl FnMut(Opened, &mut Reader) -> Result<(), Malformed>,
+    ) -> Result<Work, Malformed> {
+        let mut work = Work::default();
+        for (index, (lane, piece)) in (0..).zip(&pieces) {
+            let (mut reader, first) = (Reader(piece), work.len());
+            while !reader.is_empty() {
+                work.places.push((index, (piece.len() - reader.0.len()) as u32));
+                each(Opened::read(*lane, &mut reader)?, &mut reader)?;
+            }
+            let end = work.len();
+            match work.lanes.last_mut().filter(|(last, _)| last == lane) {
+                Some((_, own)) => own.end = end,
+                None => work.lanes.extend((first < end).then_some((*lane, first..end))),
+            }
+        }
+        Ok(Work { pieces, ..work })
     }
 
-    fn own(&self, transaction: usize, part: &[u8]) -> Bytes {
-        self.pieces[self.places[transaction].0 as usize].1.slice_ref(part)
+    /// A transaction's lane, and bytes that begin with it.
+    fn get(&self, transaction: usize) -> (LaneId, Bytes) {
+        let (piece, start) = self.places[transaction];
+        let (lane, piece) = &self.pieces[piece as usize];
+        (*lane, piece.slice(start as usize..))
     }
 }
 
@@ -66,7 +89,8 @@ enum Homes {
         slots: Vec<Slot>,
         starts: Vec<usize>,
     },
-    Keys(Vec<Bytes>),
+    /// Such a slice also has its own copy of each transaction, since some were not declared before.
+    Keys { keys: Vec<Bytes>, transactions: Vec<(LaneId, Bytes)> },
 }
 
 /// A slot whose row is as the hub left a cell in an earlier epoch.
@@ -111,36 +135,23 @@ impl Slice {
             }
         }
         let (mut uses, mut use_ends) = (Vec::with_capacity(most_cells), Vec::new());
-        let mut work = Work::default();
-        for (index, (lane, piece)) in (0..).zip(&pieces) {
-            let (mut reader, first) = (Reader(piece), work.len());
-            while !reader.is_empty() {
-                work.places.push((index, (piece.len() - reader.0.len()) as u32));
-                let (transaction, first_use) = (Opened::read(*lane, &mut reader)?, uses.len());
-                transaction.each_key(|key| {
-                    let Mention { cell, row } = Mention::read(&mut reader)?;
-                    let range = setup.layout.range_of(key).0;
-                    let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
-                    let slot = slots[cells].get_mut(cell as usize).ok_or(NO_SUCH_CELL)?;
-                    if *slot == NO_SLOT {
-                        *slot = runner.add_row(table_of(key), row.ok_or(NO_SUCH_CELL)?);
-                        of_slot.push((range, cell));
-                    }
-                    uses.push(*slot);
-                    Ok(())
-                })?;
-                runner.add(transaction, &uses[first_use..])?;
-                use_ends.push(uses.len() as u32);
-            }
-            match work.lanes.last_mut().filter(|(last, _)| last == lane) {
-                Some((_, own)) => own.end = work.places.len(),
-                None if first < work.places.len() => {
-                    work.lanes.push((*lane, first..work.places.len()))
+        let work = Work::read(pieces, |transaction, reader| {
+            let first_use = uses.len();
+            transaction.each_key(|key| {
+                let Mention { cell, row } = Mention::read(reader)?;
+                let range = setup.layout.range_of(key).0;
+                let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
+                let slot = slots[cells].get_mut(cell as usize).ok_or(NO_SUCH_CELL)?;
+                if *slot == NO_SLOT {
+                    *slot = runner.add_row(table_of(key), row.ok_or(NO_SUCH_CELL)?);
+                    of_slot.push((range, cell));
                 }
-                None => {}
-            }
-        }
-        work.pieces = pieces;
+                uses.push(*slot);
+                Ok(())
+            })?;
+            use_ends.push(uses.len() as u32);
+            runner.add(transaction, &uses[first_use..], setup)
+        })?;
         let homes = Homes::Cells { of_slot, slots, starts };
         let mut slice = Slice {
             first: 0,
@@ -155,44 +166,75 @@ impl Slice {
         Ok((slice, work, carried))
     }
 
-    /// A later slice, of at least the first of these transactions. All its rows are missing.
+    /// A slice that names its rows by key, of at least the first of these transactions. All its rows are missing.
     pub fn cut(
         setup: &Setup,
         mut runner: Runner,
-        work: &Work,
-        transactions: Range<usize>,
+        work: &mut Work,
+        numbers: Range<usize>,
     ) -> Result<Slice, Malformed> {
         let (mut keys, mut index) = (Vec::<Bytes>::new(), HashTable::<Slot>::new());
-        let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), transactions.start);
+        let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), numbers.start);
+        let (mut transactions, mut declaration, mut declared_bytes) =
+            (Vec::new(), Declaration::default(), 0);
         let hash = |key: &[u8]| xxh3_64_with_seed(key, setup.ledger);
-        for number in transactions {
-            let (transaction, first_use) = (work.open(number)?, uses.len());
+        for number in numbers {
+            let (lane, mut bytes) = work.get(number);
+            if let Opened::Undeclared(stream, record) = Opened::read(lane, &mut Reader(&bytes))? {
+                let (mut parcel, mut declared) = (Vec::new(), Vec::new());
+                declare_again(
+                    setup,
+                    (stream, record),
+                    (lane, &mut work.schemas),
+                    &mut declaration,
+                    &mut parcel,
+                )?;
+                Transaction::Event(stream, &parcel).write(&mut declared);
+                declared_bytes += declared.len();
+                bytes = declared.into();
+            }
+            let (transaction, first_use) = (Opened::read(lane, &mut Reader(&bytes))?, uses.len());
             transaction.each_key(|key| {
                 let key_of = |slot: &Slot| &keys[slot.0 as usize][..];
                 let entry = index.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
                 let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), None)).get();
                 if slot.0 as usize == keys.len() {
-                    keys.push(work.own(number, key));
+                    keys.push(bytes.slice_ref(key));
                 }
                 uses.push(slot);
                 Ok(())
             })?;
-            runner.add(transaction, &uses[first_use..])?;
+            runner.add(transaction, &uses[first_use..], setup)?;
             use_ends.push(uses.len() as u32);
-            if uses.len() >= KEYS_PER_SLICE {
+            transactions.push((lane, bytes));
+            if uses.len() >= KEYS_PER_SLICE || declared_bytes > setup.layout.limits.slice_bytes {
                 break;
             }
         }
-        let (missing, missing_count) = (vec![true; keys.len()], keys.len());
-        Ok(Slice {
-            first,
-            runner,
-            uses,
-            use_ends,
-            missing,
-            missing_count,
-            homes: Homes::Keys(keys),
-        })
+        let missing = Vec::from_iter(keys.iter().map(|key| !setup.application.is_scope(key)));
+        let missing_count = missing.iter().filter(|&&is_missing| is_missing).count();
+        let homes = Homes::Keys { keys, transactions };
+        Ok(Slice { first, runner, uses, use_ends, missing, missing_count, homes })
+    }
+
+    /// One of its transactions.
+    pub fn open<'a>(&'a self, transaction: usize, work: &'a Work) -> Result<Opened<'a>, Malformed> {
+        let (lane, bytes) = match &self.homes {
+            Homes::Keys { transactions, .. } => {
+                (transactions[transaction].0, &transactions[transaction].1[..])
+            }
+            Homes::Cells { .. } => {
+                let (piece, start) = work.places[transaction];
+                let (lane, piece) = &work.pieces[piece as usize];
+                (*lane, &piece[start as usize..])
+            }
+        };
+        Opened::read(lane, &mut Reader(bytes))
+    }
+
+    /// Whether it has the newest row of each of its epoch's shared and passed cells.
+    pub fn has_all_cells(&self) -> bool {
+        matches!(self.homes, Homes::Cells { .. }) && self.missing_count == 0
     }
 
     /// How many keys its transactions declare.
@@ -237,7 +279,7 @@ impl Slice {
         let mut returns = vec![LateReturn::<Vec<u8>>::default(); layout.ranges().into()];
         let frame = self.runner.frame();
         let changed = |(slot, _): &(Slot, _)| frame.is_changed(*slot);
-        match &self.homes {
+        let (mut by_key, named_slots) = match &self.homes {
             Homes::Cells { of_slot, .. } => {
                 let usual_bytes = frame.produced_bytes() / 2 / returns.len();
                 returns.iter_mut().for_each(|late| late.by_cell.reserve(usual_bytes));
@@ -246,14 +288,19 @@ impl Slice {
                     out.put_number(cell.into());
                     out.put_optional(frame.row(slot));
                 }
+                (Vec::new(), of_slot.len())
             }
-            Homes::Keys(keys) => {
-                for (slot, key) in (0..).map(Slot).zip(keys).filter(|it| frame.is_changed(it.0)) {
-                    let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
-                    out.put_bytes(key);
-                    out.put_optional(frame.row(slot));
-                }
+            Homes::Keys { keys, .. } => {
+                let all = keys.iter().map(|key| &key[..]).zip((0..).map(Slot));
+                (all.filter(|&(_, slot)| frame.is_changed(slot)).collect(), keys.len())
             }
+        };
+        let in_scopes = frame.changed_in_scopes().into_iter();
+        by_key.extend(in_scopes.filter(|(_, slot)| slot.0 as usize >= named_slots));
+        for (key, slot) in by_key {
+            let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
+            out.put_bytes(key);
+            out.put_optional(frame.row(slot));
         }
         returns
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, EventPayload, Metadata, PackedKeys, Serial, StreamId};
+use ledgerline_api::erased::{Declaration, PackedKeys};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,7 +18,8 @@ use crate::executor::run_loop::Stretch;
 use crate::guard::Origin;
 use crate::planner::plan::Use;
 use crate::schemas::undeclared::ReceivedSchemas;
-use crate::transaction::{EVENT_RULES, Form, Key, Transaction};
+use crate::sequencer::events::declare_again;
+use crate::transaction::{Key, Transaction};
 
 /// A slice ends at about this many keys, which bounds the memory that planning it takes.
 const KEYS_PER_SLICE: usize = 1 << 16;
@@ -102,7 +103,7 @@ impl Remainder {
                 let mut transaction = Transaction::read(&mut reader)?;
                 if let Transaction::Undeclared(stream, record) = transaction {
                     let schemas = (lane.lane, &mut self.schemas);
-                    declare(setup, (stream, record), schemas, &mut declaration, &mut parcel)?;
+                    declare_again(setup, (stream, record), schemas, &mut declaration, &mut parcel)?;
                     cutting.bytes += parcel.len().saturating_sub(record.len());
                     transaction = Transaction::Event(stream, &parcel);
                 }
@@ -154,41 +155,6 @@ fn keys_to_reject<'a>(setup: &Setup, transaction: Transaction, keys: &[&'a [u8]]
         .filter_map(|key| timer.filter(|timer| *timer == key).or(stand_in))
         .copied()
         .collect()
-}
-
-/// Declares an event as its sequencer did, which had no room to keep the keys. Fills in its
-/// `parcel`. The call needs no guard, as it has returned once, with less stack.
-fn declare(
-    setup: &Setup,
-    (stream, record): (StreamId, &[u8]),
-    (lane, schemas): (LaneId, &mut ReceivedSchemas),
-    declaration: &mut Declaration,
-    parcel: &mut Vec<u8>,
-) -> Result<(), Malformed> {
-    let mut record = Reader(record);
-    let origin = Origin::read(stream, &mut record)?;
-    if usize::from(stream.0) >= setup.application.streams().len() {
-        return Err(Malformed("an event is of an unknown stream"));
-    }
-    (declaration.rules, declaration.digests_rejections) = record.one_of(EVENT_RULES)?;
-    declaration.serial =
-        Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
-    let form = record.one_of([Form::Plain, Form::Firing, Form::Encoded])?;
-    let schema = if form == Form::Encoded { record.optional()? } else { None };
-    let (metadata, value) = Metadata::unpack(record.0).ok_or(Malformed("an event is cut short"))?;
-    let payload = match form {
-        Form::Plain => EventPayload::Value(value),
-        Form::Firing => EventPayload::Firing(value),
-        Form::Encoded => EventPayload::Value(schemas.decode((lane, schema), value)?),
-    };
-    setup.application.declare_record(stream, (metadata, payload), declaration);
-    if declaration.rejection().is_some() {
-        return Err(Malformed("an event that was declared once cannot be declared again"));
-    }
-    parcel.clear();
-    origin.write(parcel);
-    parcel.extend_from_slice(declaration.packed());
-    Ok(())
 }
 
 /// A slice's plan, while it is being made.

@@ -3,23 +3,23 @@
 use std::mem::MaybeUninit;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, EventPayload, Serial};
+use ledgerline_api::erased::{Declaration, EventPayload, Metadata, Serial, StreamId};
 use ledgerline_protocol::batch::{Batch, Run, Scratch};
-use ledgerline_protocol::codec::{Malformed, Put};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::schemas::Schema;
 use ledgerline_protocol::source::{ChunkBuilder, Record};
-use ledgerline_protocol::{Layout, Partition, Read, Spillable};
+use ledgerline_protocol::{LaneId, Layout, Partition, Read, Spillable};
 
 use super::declare::Envelope;
 use crate::Setup;
-use crate::executor::scoped::search;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::schemas::events::EventDecoder;
-use crate::schemas::undeclared::SentSchemas;
+use crate::schemas::undeclared::{ReceivedSchemas, SentSchemas};
+use crate::search;
 use crate::transaction::{EVENT_RULES, Form, Key, Transaction};
 
-/// An event may be [declared again](crate::planner::remainder), deeper in a stack and without a guard. So
+/// An event may be [declared again](declare_again), deeper in a stack and without a guard. So
 /// the first call gets this much less, and is the one to overflow.
 const SPARE_STACK_BYTES: usize = 32 << 10;
 
@@ -244,4 +244,39 @@ pub(crate) fn declare_read(
         Key { bytes: moved.as_ref().unwrap_or(key), writes: false }.write(keys);
     }
     Transaction::Read(&keys[start..]).write(transactions);
+}
+
+/// Declares an event as its sequencer did, which had no room to keep the keys. Fills in its
+/// `parcel`. The call needs no guard, as it has returned once, with less stack.
+pub(crate) fn declare_again(
+    setup: &Setup,
+    (stream, record): (StreamId, &[u8]),
+    (lane, schemas): (LaneId, &mut ReceivedSchemas),
+    declaration: &mut Declaration,
+    parcel: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let mut record = Reader(record);
+    let origin = Origin::read(stream, &mut record)?;
+    if usize::from(stream.0) >= setup.application.streams().len() {
+        return Err(Malformed("an event is of an unknown stream"));
+    }
+    (declaration.rules, declaration.digests_rejections) = record.one_of(EVENT_RULES)?;
+    declaration.serial =
+        Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
+    let form = record.one_of([Form::Plain, Form::Firing, Form::Encoded])?;
+    let schema = if form == Form::Encoded { record.optional()? } else { None };
+    let (metadata, value) = Metadata::unpack(record.0).ok_or(Malformed("an event is cut short"))?;
+    let payload = match form {
+        Form::Plain => EventPayload::Value(value),
+        Form::Firing => EventPayload::Firing(value),
+        Form::Encoded => EventPayload::Value(schemas.decode((lane, schema), value)?),
+    };
+    setup.application.declare_record(stream, (metadata, payload), declaration);
+    if declaration.rejection().is_some() {
+        return Err(Malformed("an event that was declared once cannot be declared again"));
+    }
+    parcel.clear();
+    origin.write(parcel);
+    parcel.extend_from_slice(declaration.packed());
+    Ok(())
 }

@@ -18,7 +18,7 @@ mod keys;
 mod ranges;
 mod round;
 mod scouts;
-pub(crate) mod search;
+mod search;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,10 +29,11 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 
 use self::keys::RowKeys;
-use self::ranges::{Covered, Parents};
+use self::ranges::Parents;
 use self::round::{Asked, Missed};
 use self::scouts::{Scouts, Turn};
 use crate::Setup;
+use crate::covered::Covered;
 use crate::executor::call::{Caller, Event};
 use crate::executor::run_loop::Stretch;
 use crate::executor::worked::{NOT_LENT, Worked};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::{Epoch, LaneId, NodeId, OutputId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replica's state at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,11 +153,11 @@ pub struct Trace {
     pub streams: BTreeMap<String, StreamCounts>,
     /// How far the partitions of this shard's lanes have results.
     pub sources: Vec<SourceState>,
-    /// If this shard planned the epoch, a few of its transactions: the keys that each writes.
+    /// If this shard samples the epoch, a few of its transactions: the keys that each writes.
     pub sample: Vec<Vec<Vec<u8>>>,
     /// Events of all lanes.
     pub all_events: u32,
-    /// Events in the largest group.
+    /// Events in the largest group. With the hub, those that ran there, which only its shard knows.
     pub largest_group: u32,
     /// Whether the next epoch could lend before this one had returned.
     pub forwards_rows: bool,
@@ -218,4 +219,15 @@ impl StreamCounts {
             None => _ = self.rejections.insert(reason.into(), count),
         }
     }
+}
+
+/// A [sample](Trace::sample) has one transaction in so many at most, so many of them, and so many keys of each.
+const SAMPLE_ONE_IN: usize = 32;
+const SAMPLED_TRANSACTIONS: usize = 16;
+pub(crate) const SAMPLED_KEYS: usize = 16;
+
+/// The evenly spaced places of the transactions that an epoch samples, among so many.
+pub(crate) fn sampled_places(epoch: Epoch, transactions: usize) -> impl Iterator<Item = usize> {
+    let step = transactions.div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
+    (xxh3_64_with_seed(&[], epoch.0) as usize % step..transactions).step_by(step)
 }

@@ -1,24 +1,11 @@
 //! The engine under simulation. Replay a failing seed with `simulate SEED --trace`.
 
-use ledgerline_simulator::{Coverage, Flaw, Scenario};
+use ledgerline_simulator::{Flaw, Scenario};
 use rayon::prelude::*;
 
-/// Runs the scenarios on all cores, and names every one that fails.
-fn run_all(scenarios: impl IntoIterator<Item = Scenario>) -> Coverage {
-    let scenarios: Vec<_> = scenarios.into_iter().collect();
-    let verdicts: Vec<_> = scenarios.par_iter().with_max_len(1).map(Scenario::run).collect();
-    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
-    for (Scenario { seed, shards, flaw, .. }, verdict) in scenarios.iter().zip(verdicts) {
-        match verdict {
-            Ok(summary) => coverage.add(&summary.coverage),
-            Err(failure) => {
-                failures.push(format!("seed {seed} ({shards} shards, {flaw:?}) {failure}"))
-            }
-        }
-    }
-    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
-    coverage
-}
+use crate::sweeps::run_all;
+
+mod sweeps;
 
 #[test]
 fn every_promise_holds_under_faults_for_2000_seeds() {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Slot, TableId, table_of};
-use ledgerline_protocol::batch::{Batch, Run};
+use ledgerline_protocol::batch::{Batch, Header, Run};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{LaneId, Layout, Spillable};
@@ -13,6 +13,7 @@ use super::mail::Pieces;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
+use crate::report::{SAMPLED_KEYS, sampled_places};
 use crate::schemas::undeclared::SentSchemas;
 use crate::sequencer::events::{Declarer, declare_read, passes_on};
 use crate::transaction::{Key, Transaction};
@@ -107,6 +108,8 @@ pub(crate) struct Chunk {
     pub(super) keys: Pieces,
     /// What they add to their epoch's.
     pub(super) facts: Facts,
+    /// The keys that a few of its events may write, if it is the one that its epoch samples.
+    pub(super) sample: Vec<Vec<Vec<u8>>>,
     /// As in the batch's [`Declared`](crate::sequencer::declare::Declared).
     pub(super) event_keys: usize,
     pub(super) event_bytes: usize,
@@ -127,6 +130,11 @@ pub(super) fn declare(
     let (mut declarer, mut parcel) = (Declarer::new(setup, batch, (cut.first, events)), Vec::new());
     let most_bytes = layout.declared_bytes() * events / batch.events().max(1);
     let (mut schemas, mut facts) = (SentSchemas::default(), Facts::default());
+    let Header { epoch, lane, .. } = batch.header;
+    let is_sampled = epoch.0 % u64::from(layout.lanes) == u64::from(lane.0);
+    let mut sampled = sampled_places(epoch, if is_sampled { batch.events() } else { 0 })
+        .skip_while(|&place| place < cut.first as usize)
+        .peekable();
     let mut add_key = |key: Key, facts: &mut Facts| {
         key.write(&mut keys[usize::from(layout.range_of(key.bytes).0)]);
         facts.keys += 1;
@@ -139,6 +147,13 @@ pub(super) fn declare(
             declarer.declare_run(&stretch.of(&batch.runs[stretch.run])?, guard, |event| {
                 let declared = || event.declaration.keys();
                 facts.transactions += 1;
+                if sampled.next_if(|&place| place <= event.origin.place as usize).is_some() {
+                    let written =
+                        declared().filter(|&(key, writes)| writes && !application.is_scope(key));
+                    chunk
+                        .sample
+                        .push(written.take(SAMPLED_KEYS).map(|(key, _)| key.into()).collect());
+                }
                 chunk.event_keys += declared().len();
                 chunk.event_bytes +=
                     event.memory_bytes(declared().map(|(key, _)| key.len() + 1).sum());

@@ -40,6 +40,11 @@ impl Facts {
         }
     }
 
+    /// Whether any transaction may use rows that it does not name.
+    pub fn may_have_scopes(&self) -> bool {
+        self.has_undeclared || !self.scoped.is_empty()
+    }
+
     /// Adds what another chunk or batch of the epoch declares.
     pub fn join(&mut self, other: &Facts) {
         self.transactions += other.transactions;

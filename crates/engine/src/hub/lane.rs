@@ -82,6 +82,7 @@ impl Passage {
         };
         for chunk in &mut chunks {
             facts.join(&chunk.facts);
+            shard.context.trace(epoch).sample.append(&mut chunk.sample);
             declared.event_keys += chunk.event_keys;
             declared.event_bytes += chunk.event_bytes;
             declared.envelopes.append(&mut chunk.envelopes);
@@ -129,6 +130,10 @@ impl Passage {
                     let more =
                         runner::Outcomes::from_pieces(pieces.try_into().or(Err(MISSHAPEN))?)?;
                     add(&mut outcomes, 1, more, has_more, shard);
+                    shard.batches.note_slices(
+                        (self.epoch, self.lane),
+                        slice as usize + usize::from(has_more),
+                    );
                     self.await_hub(has_more.then_some(slice + 1), mail, shard);
                     self.stage = Stage::AtHub(outcomes, slice + 1);
                 }

@@ -17,12 +17,13 @@ use ledgerline_api::erased::{slot_of, table_of};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, RangeId, Scan};
 
-use super::cells::{Cell, LateReturn, Lent, Mention, NO_SUCH_CELL, Source, Supplied};
+use super::cells::{LateReturn, Mention, NO_SUCH_CELL, Source, Supplied};
 use super::facts::Facts;
+use super::loans::Reading;
 use super::mail::Pieces;
 use super::marks::{Marked, Marks, State};
 use crate::Setup;
-use crate::owner::rows::{Asker, Cold, RangeRows, RowHandle};
+use crate::owner::rows::{Asker, RangeRows, RowHandle};
 
 /// Only for judging how much work some bytes of keys or rows are.
 const USUAL_ITEM_BYTES: usize = 16;
@@ -74,23 +75,16 @@ pub(super) struct Lender {
     pub made: Vec<(Epoch, Made)>,
 }
 
-/// Progress through some rows, of which only the first few fit into a payload.
-#[derive(Default)]
-struct Reading {
-    next: usize,
-    spent_bytes: usize,
-    /// Whether it waits for the state store.
-    is_cold: bool,
-}
-
 struct Answer {
     keys: Vec<(Bytes, RowHandle)>,
     most_bytes: usize,
     reading: Reading,
     rows: Vec<u8>,
-    /// For each scan, the most that its page may take, and that page once it is here.
-    pages: Vec<(usize, Option<Vec<u8>>)>,
+    pages: Vec<OwedPage>,
 }
+
+/// The most that a scan's page may take, and that page once it is here.
+type OwedPage = (usize, Option<Vec<u8>>);
 
 impl Answer {
     fn can_go_on(&self) -> bool {
@@ -357,7 +351,7 @@ impl Lender {
         asked: &[u8],
         facts: Facts,
         rows: &mut RangeRows,
-    ) -> Result<Vec<(usize, Option<Vec<u8>>)>, Malformed> {
+    ) -> Result<Vec<OwedPage>, Malformed> {
         let (mut reader, mut scans, mut shares) = (Reader(asked), Vec::new(), Vec::new());
         while !reader.is_empty() {
             let scan = Scan::read(&mut reader)?;
@@ -401,99 +395,4 @@ impl Lender {
 fn read_key<'a>(reader: &mut Reader<'a>, slots: &Range<u16>) -> Result<&'a [u8], Malformed> {
     let key = Some(reader.stored_key()?).filter(|key| slots.contains(&slot_of(key)));
     key.ok_or(Malformed("a key has come to another range"))
-}
-
-impl Marked {
-    /// Reads the rows that no earlier epoch has, until their copies take `most_bytes`. The rest are withheld.
-    fn read(
-        &mut self,
-        store: &mut RangeRows,
-        reading: &mut Reading,
-        most_bytes: usize,
-    ) -> Result<(), Cold> {
-        let Marked { facts, keys, cells, handles, chunk_ends, rows, .. } = self;
-        // The store looks ahead in the keys, while their marks change.
-        let marks = std::cell::Cell::from_mut(&mut cells[reading.next..]).as_slice_of_cells();
-        let is_unread = |mark: &std::cell::Cell<_>| Marked::is_unread(mark.get());
-        let unread = marks.iter().zip(&mut handles[reading.next..]).filter(|it| is_unread(it.0));
-        let unread = unread.map(|(mark, handle)| (mark.get().key(keys), handle));
-        let mut to_fill = marks.iter().filter(|mark| is_unread(mark));
-        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes);
-        store
-            .read((facts.epoch, facts.time), unread, room_bytes, |_, row| {
-                let place = to_fill.next().expect("each row that is read has a cell");
-                let mut mark = place.get();
-                mark.set_row(row, State::Read, rows);
-                place.set(mark);
-                let copies =
-                    if mark.may_write { 1 } else { chunk_ends.len().min(mark.uses.into()) };
-                reading.spent_bytes += copies * row.map_or(0, <[u8]>::len);
-                reading.spent_bytes < most_bytes || planted!("the-hub-is-lent-every-row")
-            })
-            .inspect_err(|_| {
-                reading.next += marks.iter().take_while(|mark| !is_unread(mark)).count();
-            })?;
-        if reading.spent_bytes >= most_bytes {
-            let unread = cells.iter_mut().filter(|mark| mark.state == State::Unread);
-            unread.for_each(|mark| mark.state = State::Withheld);
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn is_unread(mark: super::marks::Mark) -> bool {
-        mark.state == State::Unread
-    }
-
-    fn write_loans(&mut self) -> Pieces {
-        let mut out = Vec::with_capacity(self.rows.len() + 4 * self.uses.len());
-        let (mut ends, mut first_use, mut copies) = (Vec::new(), 0, 0);
-        for &end in &self.chunk_ends {
-            let earlier_copies = copies;
-            for &cell in &self.uses[first_use..end as usize] {
-                let mark = &mut self.cells[cell as usize];
-                let lent = match mark.may_write {
-                    _ if mark.is_shared() => Lent::Shared(cell),
-                    true => Lent::Own(cell, mark.row(&self.rows)),
-                    false if mark.copies_before > earlier_copies => {
-                        Lent::Again(mark.copies_before - earlier_copies - 1)
-                    }
-                    false => {
-                        copies += 1;
-                        mark.copies_before = copies;
-                        Lent::Copy(cell, mark.row(&self.rows))
-                    }
-                };
-                lent.write(&mut out);
-            }
-            first_use = end as usize;
-            ends.push(out.len());
-        }
-        let (all, mut start) = (Bytes::from(out), 0);
-        ends.into_iter().map(|end| all.slice(std::mem::replace(&mut start, end)..end)).collect()
-    }
-
-    /// Stores the rows that lanes have changed, unless it has before, and those that the hub returns by cell.
-    fn store(&mut self, by_cell: &[u8], store: &mut RangeRows) -> Result<(), Malformed> {
-        let Marked { facts, keys, cells, handles, rows, are_early_rows_stored, .. } = self;
-        if !std::mem::replace(are_early_rows_stored, true) {
-            let changed = cells.iter().zip(&*handles).filter(|it| it.0.state == State::Changed);
-            let changed = changed.map(|(mark, &handle)| (mark.key(keys), handle, mark.row(rows)));
-            store.write(facts.epoch, changed);
-        }
-        let (mut reader, mut outcome) = (Reader(by_cell), Ok(()));
-        let mut next = || {
-            let cell = reader.number::<Cell>()? as usize;
-            let mark = cells.get(cell).ok_or(NO_SUCH_CELL)?;
-            Ok(((mark.key(keys), handles[cell], reader.optional()?), reader.is_empty()))
-        };
-        let mut is_over = by_cell.is_empty();
-        let returned = std::iter::from_fn(|| {
-            let row;
-            (row, is_over) = (!is_over).then(&mut next)?.map_err(|it| outcome = Err(it)).ok()?;
-            Some(row)
-        });
-        store.write(facts.epoch, returned.fuse());
-        outcome
-    }
 }

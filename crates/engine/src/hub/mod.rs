@@ -20,6 +20,7 @@ mod facts;
 mod host;
 mod lane;
 mod lender;
+mod loans;
 mod look_ups;
 mod mail;
 mod marks;
@@ -27,6 +28,7 @@ mod owner;
 mod runner;
 mod shared;
 mod slice;
+mod turnstile;
 
 use std::collections::BTreeMap;
 

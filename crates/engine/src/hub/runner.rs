@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{
-    EventHead, Frame, LookUps, PackedKeys, Progress, Slot, StreamId, TableId, table_of,
+    EventHead, Frame, LookUps, PackedKeys, Progress, Slot, Span, StreamId, TableId, table_of,
 };
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -102,6 +102,8 @@ struct Read {
     events: usize,
     /// `None` if it is deferred already.
     slots: Option<Range<usize>>,
+    /// Its keys, if events may write them in scopes. The frame does not know their slots then.
+    keys: Vec<Box<[u8]>>,
     search: Option<Box<Scan>>,
     /// Whether it is a search that may yet miss rows.
     may_miss: bool,
@@ -168,7 +170,8 @@ impl Runner {
         setup: &Setup,
     ) -> Result<(), Malformed> {
         let (events, start) = (self.frame().events(), self.read_slots.len());
-        let mut read = Read { events, slots: None, search: None, may_miss: false };
+        let mut read =
+            Read { events, slots: None, keys: Vec::new(), search: None, may_miss: false };
         match transaction {
             Opened::Event(head, packed) => {
                 let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
@@ -183,9 +186,13 @@ impl Runner {
             }
             Opened::DeferredRead => {}
         }
-        if read.may_miss {
-            transaction.each_key(|scope| {
-                self.frame_mut().watch_table(table_of(scope));
+        if self.facts.may_have_scopes() {
+            transaction.each_key(|key| {
+                match read.search {
+                    Some(_) => self.frame_mut().watch_table(table_of(key)),
+                    None if planted!("a-read-misses-a-write-in-a-scope") => {}
+                    None => read.keys.push(key.into()),
+                }
                 Ok(())
             })?;
         }
@@ -311,13 +318,19 @@ impl Runner {
         };
         let (frame, out) = (self.frame.as_mut().expect("it has one"), &mut self.read_outcomes);
         let (read, start) = (&mut self.reads[self.read_ends.len()], out.len());
-        let bytes = |slot: &Slot| frame.value(*slot).map_or(0, <[u8]>::len);
-        let has_room = |slots: &&[Slot]| slots.iter().map(bytes).sum::<usize>() <= most_bytes;
+        let changed = Vec::from_iter(read.keys.iter().map(|key| changed_row(frame, key)));
+        let row = |(place, &slot): (usize, &Slot)| match changed.get(place) {
+            Some(Some(row)) => (slot.0 as usize, row.as_deref()),
+            _ => (slot.0 as usize, frame.value(slot)),
+        };
+        let bytes = |it: (usize, &Slot)| row(it).1.map_or(0, <[u8]>::len);
+        let has_room =
+            |slots: &&[Slot]| slots.iter().enumerate().map(bytes).sum::<usize>() <= most_bytes;
         let slots = read.slots.clone().map(|slots| &self.read_slots[slots]).filter(has_room);
         match (slots, &read.search) {
             (None, _) => out.put_bytes(&[]),
             (Some(slots), None) => {
-                put_read_outcome(out, slots.iter().map(|&it| (it.0 as usize, frame.value(it))));
+                put_read_outcome(out, slots.iter().enumerate().map(row));
                 self.read_bytes += out.len() - start + slots.len() * KEY_OVERHEAD_BYTES;
             }
             (Some(_), Some(scan)) => {
@@ -358,6 +371,28 @@ impl Runner {
         let weight = all_bytes * events / frame.applied().max(1) as u64;
         Outcomes { bodies: bodies.into(), weight, writes }
     }
+}
+
+/// The row of a key, if an event with a scope in its table has changed it.
+fn changed_row(frame: &mut Frame, key: &[u8]) -> Option<Option<Vec<u8>>> {
+    /// No stored row is empty, so that stands for one that has not changed.
+    struct Unchanged;
+
+    impl LookUps for Unchanged {
+        fn get(&self, _: &[u8]) -> Option<&[u8]> {
+            Some(&[])
+        }
+
+        fn scan(&self, _: &Span) -> Vec<(&[u8], &[u8])> {
+            Vec::new()
+        }
+
+        fn has_missed(&self) -> bool {
+            false
+        }
+    }
+    let row = frame.view(&Unchanged).get(key).map(Vec::from);
+    Some(row).filter(|row| row.as_ref().is_none_or(|row| !row.is_empty()))
 }
 
 impl Drop for Runner {

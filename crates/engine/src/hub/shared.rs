@@ -4,15 +4,14 @@
 //! load -> wait for its turn -> carry rows over, apply -> hand the turn on -> finish
 //! ```
 //!
-//! Only the middle step is serial. No thread waits for a turn: a run that is early is left at the
-//! [`Turnstile`], and the thread that ends the turn before it goes straight on with it.
+//! Only the middle step is serial, and a [`Turnstile`] orders it.
 //!
 //! A run keeps its turn while it asks for rows that were withheld, in a *round*. If it has too many
 //! rows or outcomes to hold, it returns what it has and goes on with another [slice](super::slice).
 //! Owners answer once the epoch before has settled, so what they give depends on no timing.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Progress, Slot};
@@ -25,60 +24,9 @@ use super::facts::Facts;
 use super::look_ups::LookedUp;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
 use super::slice::{Carried, Slice, Work};
+use super::turnstile::Turnstile;
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
-
-/// The slices of the window's epochs that had only one, oldest first.
-type Kept = VecDeque<Arc<Slice>>;
-
-/// Lets runs take their turns in order, on whichever threads they come.
-#[derive(Clone)]
-pub(super) struct Turnstile(Arc<Mutex<Turns>>);
-
-struct Turns {
-    next_ticket: u64,
-    /// `None` while a run has its turn.
-    kept: Option<Kept>,
-    early: BTreeMap<u64, Box<Run>>,
-}
-
-impl Default for Turnstile {
-    fn default() -> Turnstile {
-        let turns = Turns { next_ticket: 0, kept: Some(Kept::new()), early: BTreeMap::new() };
-        Turnstile(Arc::new(Mutex::new(turns)))
-    }
-}
-
-impl Turnstile {
-    fn lock(&self) -> MutexGuard<'_, Turns> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Returns the run if its turn has come.
-    fn arrive(&self, ticket: u64, run: Box<Run>) -> Option<Box<Run>> {
-        let mut turns = self.lock();
-        turns.early.insert(ticket, run);
-        turns.admit(self)
-    }
-
-    /// Ends a turn, and returns the next run if that is here.
-    fn leave(&self, kept: Kept) -> Option<Box<Run>> {
-        let mut turns = self.lock();
-        turns.kept = Some(kept);
-        turns.admit(self)
-    }
-}
-
-impl Turns {
-    fn admit(&mut self, turnstile: &Turnstile) -> Option<Box<Run>> {
-        let is_next = |ticket| ticket == self.next_ticket || planted!("the-hub-runs-out-of-turn");
-        let first = self.early.first_entry().filter(|it| self.kept.is_some() && is_next(*it.key()));
-        let mut run = first?.remove();
-        run.turn = self.kept.take().map(|kept| (turnstile.clone(), kept));
-        self.next_ticket += 1;
-        Some(run)
-    }
-}
 
 pub(crate) struct Run {
     facts: Facts,
@@ -87,7 +35,8 @@ pub(crate) struct Run {
     slice: Slice,
     /// The slots to fill from earlier epochs, until its turn has come.
     carried: Vec<Carried>,
-    turn: Option<(Turnstile, Kept)>,
+    /// It is here while the run has its turn.
+    pub(super) turn: Option<Turnstile>,
     /// The slots that each range has been asked for.
     asked: Vec<Vec<Slot>>,
     /// The size of the rows that rounds have brought for this slice.
@@ -100,7 +49,9 @@ pub(crate) struct Run {
 /// A run whose transactions have all been applied.
 pub(crate) struct Applied {
     slice: Arc<Slice>,
-    lanes: Vec<(LaneId, std::ops::Range<usize>)>,
+    lanes: Vec<(LaneId, Range<usize>)>,
+    /// The slices that have left the window. They are freed with it, and not in a turn.
+    _needless: Vec<Arc<Slice>>,
 }
 
 /// What the hub sends at the end of a slice, or to begin a round.
@@ -121,7 +72,7 @@ pub(super) fn begin(
     (work, supplies): (Vec<(LaneId, Bytes)>, Vec<Bytes>),
 ) -> Result<Product, Unfinished> {
     let runner = Runner::new(setup, facts, &spares);
-    let (mut slice, work, carried) = if facts.has_undeclared {
+    let (mut slice, work, mut carried) = if facts.has_undeclared {
         let skip =
             |it: Opened, mentions: &mut Reader| it.each_key(|_| Mention::read(mentions).map(drop));
         let mut work = Work::read(work, skip)?;
@@ -130,8 +81,9 @@ pub(super) fn begin(
     } else {
         Slice::load(setup, runner, work, &supplies)?
     };
-    if turnstile.lock().next_ticket < ticket {
+    if turnstile.is_early(ticket) {
         slice.runner.prepare(guard)?;
+        slice.carry(&mut carried, &turnstile.kept())?;
     }
     let (turn, asked, looked_up) = (None, Vec::new(), LookedUp::new(setup));
     let run = Run {
@@ -162,17 +114,12 @@ impl Run {
         setup: &Setup,
         guard: &dyn Guard,
     ) -> Result<Product, Unfinished> {
-        let (_, kept) = self.turn.as_mut().expect("its turn has come");
-        while kept.pop_front_if(|it| it.runner.facts.epoch <= self.facts.lent_after).is_some() {}
-        let mut by_age = [None; 1 << u8::BITS];
-        for slice in &*kept {
-            by_age[(self.facts.epoch.0 - slice.runner.facts.epoch.0) as usize] = Some(&**slice);
-        }
-        for Carried { slot, epochs_ago, range, cell } in std::mem::take(&mut self.carried) {
-            match by_age[usize::from(epochs_ago)] {
-                Some(earlier) => self.slice.runner.set_row(slot, earlier.row_of(range, cell)?),
-                None if planted!("a-row-of-a-sliced-epoch-is-absent") => {}
-                None => self.slice.note_missing(slot),
+        let kept = self.turn.as_ref().expect("its turn has come").kept();
+        self.slice.carry(&mut self.carried, &kept)?;
+        // The rest are of epochs that ran in several slices, which have returned them.
+        for Carried { slot, .. } in self.carried.drain(..) {
+            if !planted!("a-row-of-a-sliced-epoch-is-absent") {
+                self.slice.note_missing(slot);
             }
         }
         self.go_on(setup, guard)
@@ -210,8 +157,7 @@ impl Run {
         while progress == Progress::Done
             && let Some(until) = self.runnable(setup)?
         {
-            let has_scopes = self.facts.has_undeclared || !self.facts.scoped.is_empty();
-            let scopes = has_scopes.then_some((&self.looked_up, self.rounds));
+            let scopes = self.facts.may_have_scopes().then_some((&self.looked_up, self.rounds));
             progress = self.slice.runner.run((until, room_bytes), scopes, setup, guard)?;
         }
         let (ran, first) = (self.slice.runner.ran(), self.slice.first);
@@ -316,13 +262,13 @@ impl Run {
     }
 
     fn end_turn(self: Box<Run>, setup: &Setup) -> Product {
-        let Run { work, slice, turn, .. } = *self;
-        let (turnstile, mut kept) = turn.expect("it has had its turn");
-        let applied = Applied { slice: Arc::new(slice), lanes: work.lanes };
-        if applied.slice.has_all_cells() {
-            kept.push_back(applied.slice.clone());
-        }
-        match turnstile.leave(kept) {
+        let Run { facts, work, slice, turn, .. } = *self;
+        let slice = Arc::new(slice);
+        let kept = slice.has_all_cells().then(|| slice.clone());
+        let window_start = facts.epoch.next().minus(setup.layout.lent_epochs.into());
+        let (_needless, next) = turn.expect("it has had its turn").leave(kept, window_start);
+        let applied = Applied { slice, lanes: work.lanes, _needless };
+        match next {
             Some(next) => Product::Applied(applied, Some(next)),
             None => Product::Finished(applied.finish(setup)),
         }
@@ -357,12 +303,12 @@ impl Parcels {
 /// The outcomes of a slice's transactions that have run, by lane.
 fn outcomes_of(
     slice: &Slice,
-    lanes: &[(LaneId, std::ops::Range<usize>)],
+    lanes: &[(LaneId, Range<usize>)],
     setup: &Setup,
 ) -> Vec<(LaneId, Outcomes, bool)> {
     let (first, end) = (slice.first, slice.first + slice.runner.ran());
     let lanes = lanes.iter().filter(|(_, own)| own.start < end && own.end > first);
-    let of_lane = |(lane, own): &(LaneId, std::ops::Range<usize>)| {
+    let of_lane = |(lane, own): &(LaneId, Range<usize>)| {
         let ran = own.start.max(first) - first..own.end.min(end) - first;
         (*lane, slice.runner.outcomes(ran, setup), own.end > end)
     };

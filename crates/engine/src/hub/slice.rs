@@ -3,6 +3,7 @@
 //! Nearly every epoch is one slice, whose rows have come by their cells. Later ones name theirs by key.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -265,9 +266,31 @@ impl Slice {
         self.missing_count -= 1;
     }
 
+    /// Fills those of the `carried` slots whose epochs are among the `kept` slices, and leaves the others.
+    pub fn carry(
+        &mut self,
+        carried: &mut Vec<Carried>,
+        kept: &[Arc<Slice>],
+    ) -> Result<(), Malformed> {
+        let mut by_age = [None; 1 << u8::BITS];
+        for slice in kept {
+            let age = self.runner.facts.epoch.0 - slice.runner.facts.epoch.0;
+            by_age.get_mut(age as usize).into_iter().for_each(|place| *place = Some(&**slice));
+        }
+        let is_here = |it: &mut Carried| by_age[usize::from(it.epochs_ago)].is_some();
+        // Finding all rows first lets their loads from memory overlap.
+        let mut rows = Vec::with_capacity(carried.len());
+        for Carried { slot, epochs_ago, range, cell } in carried.extract_if(.., is_here) {
+            let earlier: &Slice = by_age[usize::from(epochs_ago)].expect("it is here");
+            rows.push((slot, earlier.row_of(range, cell)?));
+        }
+        rows.into_iter().for_each(|(slot, row)| self.runner.set_row(slot, row));
+        Ok(())
+    }
+
     /// The row that an epoch's only slice has left in a cell.
     #[inline]
-    pub fn row_of(&self, range: u16, cell: Cell) -> Result<Option<&[u8]>, Malformed> {
+    fn row_of(&self, range: u16, cell: Cell) -> Result<Option<&[u8]>, Malformed> {
         let Homes::Cells { slots, starts, .. } = &self.homes else { return Err(NO_SUCH_CELL) };
         let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
         let slot = slots[cells].get(cell as usize).filter(|&&slot| slot != NO_SLOT);

@@ -13,12 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Setup;
 use crate::planner::packing::Groups;
 use crate::planner::scopes;
+use crate::report::{SAMPLED_KEYS, sampled_places};
 use crate::transaction::Key;
-
-/// A sample has one transaction in so many at most, so many of them, and so many keys of each.
-const SAMPLE_ONE_IN: usize = 32;
-const SAMPLED_TRANSACTIONS: usize = 16;
-const SAMPLED_KEYS: usize = 16;
 
 /// Which transaction declares which row. Both are numbered in order of appearance.
 #[derive(Default)]
@@ -132,14 +128,12 @@ impl<'a> Conflicts<'a> {
 
     /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
     pub fn sample(&self, epoch: Epoch) -> Vec<Vec<Vec<u8>>> {
-        let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
-        let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
             let rows = self.keys_of(transaction).map(|row| &self.rows[row]);
             let written = rows.filter(|row| row.written && !row.is_scope);
             written.take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
-        (first..self.transactions()).step_by(step).map(written_keys).collect()
+        sampled_places(epoch, self.transactions()).map(written_keys).collect()
     }
 
     /// Joins the transactions that use a row which any of them writes.

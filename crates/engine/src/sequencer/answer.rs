@@ -11,8 +11,8 @@ use ledgerline_protocol::results::{CompactWriter, EventResult};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{
-    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, StreamTopic,
-    Ticket,
+    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Scheduler, Spillable,
+    StreamTopic, Ticket,
 };
 
 use crate::outputs::capture;
@@ -46,6 +46,9 @@ pub(crate) struct Answers {
     pub ran: (usize, usize),
     /// Of the outcomes and the writes. `None` if the batch gets no receipt.
     pub digest: Option<Digest>,
+    /// Whether the planner may have deferred other reads than the hub has, when it gave the batch its
+    /// receipt. Only the digests of names can be compared then. Those cover all rows that were written.
+    pub may_defer_otherwise: bool,
     pub results: Vec<Results>,
     /// The answers to posted requests, in the order of their pieces.
     pub posted: Vec<Passage>,
@@ -197,6 +200,7 @@ fn make_answers(
     for (position, &ticket) in (position..).zip(&declared.reads) {
         let (mut body, outcome) = (Vec::new(), next_outcome()?);
         digest.add_read(outcome, position);
+        answers.may_defer_otherwise |= !declared.sums_outcomes && may_be_deferred(outcome, setup);
         // A deferred read has no outcome, and its reply has no body.
         if !outcome.is_empty() {
             body.put_number(epoch.0);
@@ -210,6 +214,13 @@ fn make_answers(
     (answers.results, answers.parcels) = (results.pieces, parcels.finish());
     answers.digest = declared.gets_receipt.then(|| digest.finish());
     Ok(answers)
+}
+
+/// Whether a scheduler could defer a read that has this outcome on the hub: it has none, or is large, or is
+/// of several rows. A small read of one row has its count first, and is always answered.
+fn may_be_deferred(outcome: &[u8], Setup { layout, .. }: &Setup) -> bool {
+    layout.scheduler == Scheduler::Hub
+        && (outcome.first() != Some(&1) || outcome.len() > layout.limits.small_read_bytes())
 }
 
 impl Answers {

@@ -52,6 +52,8 @@ struct Stay {
     route: Option<Route>,
     /// What the lane and the hub have come to, until its pages are here too.
     outcomes: Option<Outcomes>,
+    /// How many slices of its outcomes the hub has sent with more to follow.
+    slices: usize,
     pages: Pages,
     stage: Stage,
 }
@@ -161,6 +163,10 @@ impl Batches {
         self.stay(epoch, lane).outcomes = Some(outcomes);
     }
 
+    pub fn note_slices(&mut self, (epoch, lane): (Epoch, LaneId), slices: usize) {
+        self.stay(epoch, lane).slices = slices;
+    }
+
     pub fn handle_route(&mut self, epoch: Epoch, route: Route) -> Result<(), Malformed> {
         if !self.lanes.contains_key(&route.lane) {
             return Err(Malformed("the plan routes another sequencer's lane"));
@@ -257,7 +263,9 @@ impl Batches {
             && let Stage::Answered(answers) = &mut stay.stage
             && !context.is_beyond_configuration(epoch)
         {
-            let covered = answers.digest.map(|digest| receipts.cover(epoch, digest, context));
+            let covered = answers.digest.map(|digest| {
+                receipts.cover(epoch, (digest, answers.may_defer_otherwise), context)
+            });
             if planted!("emits-leave-before-their-receipt") {
                 exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
             }
@@ -281,6 +289,7 @@ impl Batches {
     pub fn slices(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
         self.batches.iter().filter_map(|(&batch, stay)| match &stay.stage {
             Stage::Running(_, Some(dispatch)) => Some((batch, dispatch.slices())),
+            Stage::Running(_, None) => Some((batch, stay.slices)),
             _ => None,
         })
     }

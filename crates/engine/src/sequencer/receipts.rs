@@ -101,8 +101,13 @@ impl ReceiptBook {
     }
 
     /// Whether the answers of a batch that came to `digest` may leave. If not yet, its receipt will
-    /// be found or appended.
-    pub fn cover(&mut self, epoch: Epoch, digest: Digest, context: &Context) -> Result<bool, Stop> {
+    /// be found or appended. With `only_names`, the digests of values may differ.
+    pub fn cover(
+        &mut self,
+        epoch: Epoch,
+        (digest, only_names): (Digest, bool),
+        context: &Context,
+    ) -> Result<bool, Stop> {
         let (issuer, now) = (&context.setup.issuer, context.now);
         let Some(&(first, build)) = self.logged.get(&epoch) else {
             let receipt = Receipt { epoch, round: issuer.round(epoch), digest };
@@ -110,7 +115,7 @@ impl ReceiptBook {
             return Ok(planted!("answers-leave-before-their-receipt"));
         };
         let changed = |by| format!("epoch {epoch} gives other results or rows than {by} gave");
-        match digest.matches(first) {
+        match digest.matches(first) || only_names && digest.names == first.names {
             true => _ = self.unmatched.remove(&epoch),
             false if build == issuer.build => {
                 return Err(Stop::Changed(changed("this same build")));

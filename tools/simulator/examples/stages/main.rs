@@ -18,7 +18,8 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
 use ledgerline_engine::{Fetch, Input, Job, LogCommand, Output, Replica, Setup};
 use ledgerline_protocol::{
-    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Settings, ShardId, Ticket,
+    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Scheduler, Settings,
+    ShardId, Ticket,
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
 use rustix::time::{ClockId, clock_gettime};
@@ -43,6 +44,9 @@ struct Arguments {
     /// The shape of the load.
     #[arg(long, value_enum, default_value = "standard")]
     load: Preset,
+    /// Runs on the hub, and not on the planner.
+    #[arg(long)]
+    hub: bool,
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
@@ -131,7 +135,8 @@ impl Rig {
             None if arguments.statements => statements::application(),
             None => tallyway::application(),
         });
-        let layout = Layout::new(&application, 1, 1, 1);
+        let scheduler = if arguments.hub { Scheduler::Hub } else { Scheduler::Planner };
+        let layout = Layout { scheduler, ..Layout::new(&application, 1, 1, 1) };
         let checkpoint = Checkpoint::genesis(&layout, []);
         let settings = Settings {
             checkpoint_interval: Duration::from_secs(3600),

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::{Epoch, Limits, Message, Payload, Read, Results, Step};
 
 use super::World;
@@ -168,13 +169,27 @@ impl World<'_> {
             }
             Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
-            Step::Keys
-            | Step::Loan
-            | Step::Work
+            Step::Keys => (
+                pieces_of(&body.open()).skip(1).map(<[u8]>::len).sum(),
+                declared_bytes + (read_keys + 1) * ITEM_BYTES + self.history.next_id(),
+                0,
+            ),
+            Step::Loan => (
+                pieces_of(&body.open()).map(loaned_bytes).sum(),
+                slice_bytes * 5 / 4 + keys * small_row_bytes,
+                0,
+            ),
+            Step::HubOutcomes => (
+                pieces_of(&body.open()).nth(1).map_or(0, <[u8]>::len),
+                // Each outcome has a length before it.
+                2 * slice_bytes.max(2 * keys * small_row_bytes) + RESULT_BYTES,
+                if self.scenario.has_outputs { 3 } else { 1 },
+            ),
+            // These hold events, or rows that the loans and the slices bound.
+            Step::Work
             | Step::Supply
             | Step::EarlyReturn
             | Step::LateReturn
-            | Step::HubOutcomes
             | Step::OwnOutcomes => return Ok(()),
             Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
@@ -232,4 +247,21 @@ fn lent_rows(mut body: &[u8]) -> (usize, Vec<usize>) {
         sizes.extend((row_bytes > 0).then_some(row_bytes));
     }
     (rows, sizes)
+}
+
+/// The pieces of one of the hub's payloads.
+fn pieces_of(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut reader = Reader(body);
+    std::iter::from_fn(move || reader.bytes().ok())
+}
+
+/// The size of the rows that one range lends to one chunk.
+fn loaned_bytes(piece: &[u8]) -> usize {
+    let (mut reader, mut bytes) = (Reader(piece), 0);
+    while let Ok(bits) = reader.number::<u64>() {
+        if matches!(bits % 4, 1 | 2) {
+            bytes += reader.optional().ok().flatten().map_or(0, <[u8]>::len);
+        }
+    }
+    bytes
 }

@@ -363,6 +363,9 @@ impl World<'_> {
                         self.coverage.note(what);
                     }
                 }
+                if trace.lent_epochs > 0 && (1..trace.all_events).contains(&trace.largest_group) {
+                    self.coverage.note("epochs with events both in their lanes and on the hub");
+                }
                 if trace.forwarded_ahead {
                     self.coverage.note("rows forwarded ahead");
                 }

@@ -1,0 +1,85 @@
+//! The hub under simulation. Replay a failing seed with `simulate SEED --hub --trace`, and its other options.
+
+use ledgerline_simulator::{Coverage, Flaw, Scenario};
+
+use crate::sweeps::run_all;
+
+mod sweeps;
+
+fn run_on_hub(scenarios: impl IntoIterator<Item = Scenario>) -> Coverage {
+    run_all(scenarios.into_iter().map(Scenario::with_hub))
+}
+
+fn assert_reached(coverage: &Coverage, least: u64, paths: &[&str]) {
+    for what in paths {
+        let count = coverage.0.get(*what).copied().unwrap_or(0);
+        assert!(count >= least, "the seeds show `{what}` only {count} times");
+    }
+}
+
+/// Replicas compare their payloads, so one whose marks differ after a restore halts the run.
+#[test]
+fn every_promise_holds_under_faults_and_a_restored_replica_has_the_marks_of_one_that_ran_on() {
+    let coverage = run_on_hub((0..600).map(Scenario::from_seed));
+    let paths = [
+        "crashes",
+        "state syncs",
+        "later slices",
+        "rounds",
+        "too_large",
+        "reads deferred",
+        "rows flushed",
+        "resident tables evicted",
+        "payloads resent",
+        "epochs with events both in their lanes and on the hub",
+    ];
+    assert_reached(&coverage, 5, &paths);
+}
+
+#[test]
+fn every_feature_equals_the_serial_run_also_when_the_scheduler_changes() {
+    let coverage = run_on_hub((0..720).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 12 {
+            0 | 1 => scenario.with_scopes(),
+            2 => scenario.with_scopes().with_expiry().with_outputs(),
+            3 => scenario.with_reconfigurations().with_scopes().with_resends(),
+            4 | 5 => scenario.with_indexes(),
+            6 => scenario.with_indexes().with_expiry().with_outputs(),
+            7 => scenario.with_timers(),
+            8 => scenario.with_lane_changes().with_native_topics(),
+            9 => scenario.with_builds().with_pages(),
+            10 => scenario.with_reconfigurations().with_resends().with_outputs(),
+            _ => scenario.with_lone_survivors(),
+        }
+    }));
+    assert_reached(&coverage, 20, &["layouts changed", "rounds", "later slices"]);
+}
+
+/// The seed picks the replica and its fate, so a quarter of the runs lose one of the hub's.
+#[test]
+fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
+    for seed in 0..24 {
+        let scenario = Scenario { lent_epochs: 6, ..Scenario::failover(seed, 4, 2).with_hub() };
+        let wait = scenario.run().map(|summary| summary.longest_wait);
+        assert!(wait.as_ref().is_ok_and(|wait| wait.as_millis() < 250), "seed {seed}: {wait:?}");
+    }
+}
+
+#[test]
+fn an_application_that_is_not_deterministic_halts_the_ledger() {
+    run_on_hub(
+        (0..120).zip(Flaw::ALL.into_iter().cycle()).map(|(seed, flaw)| {
+            Scenario::with_shape(seed, 1 + (seed % 4) as u16, 2).with_flaw(flaw)
+        }),
+    );
+}
+
+#[test]
+fn it_runs_on_up_to_64_shards() {
+    let shards = [1, 2, 3, 5, 16, 17, 31, 49, 64];
+    run_on_hub(
+        shards.map(|shards| Scenario::with_shape(shards.into(), shards, 1).without_faults()),
+    );
+}

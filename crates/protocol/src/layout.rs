@@ -236,7 +236,7 @@ impl Layout {
     /// The range that lends a stored key.
     #[inline]
     pub fn range_of(&self, key: &[u8]) -> RangeId {
-        RangeId((u32::from(slot_of(key)) * u32::from(self.ranges()) / u32::from(SLOTS)) as u16)
+        range_of_slot(slot_of(key), self.ranges())
     }
 
     /// The shard that a range is part of.
@@ -314,6 +314,12 @@ impl Layout {
     pub fn planner_of(&self, epoch: Epoch) -> ShardId {
         ShardId((epoch.0 % u64::from(self.shards)) as u16)
     }
+}
+
+/// The range that has a slot, among so many [ranges](Layout::ranges).
+#[inline]
+pub fn range_of_slot(slot: u16, ranges: u16) -> RangeId {
+    RangeId((u32::from(slot) * u32::from(ranges) / u32::from(SLOTS)) as u16)
 }
 
 /// The slots of one of so many even shares.

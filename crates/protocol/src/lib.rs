@@ -44,7 +44,7 @@ pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};
 pub use ids::{Epoch, ExecutorId, LaneId, NodeId, OutputKind, Partition, RangeId, ShardId, Ticket};
-pub use layout::{LEAST_EXECUTORS, Layout, MOST_LENT_EPOCHS, Scheduler};
+pub use layout::{LEAST_EXECUTORS, Layout, MOST_LENT_EPOCHS, Scheduler, range_of_slot};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{

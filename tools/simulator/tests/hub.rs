@@ -61,7 +61,8 @@ fn every_feature_equals_the_serial_run_also_when_the_scheduler_changes() {
 #[test]
 fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
     for seed in 0..24 {
-        let scenario = Scenario { lent_epochs: 6, ..Scenario::failover(seed, 4, 2).with_hub() };
+        let mut scenario = Scenario::failover(seed, 4, 2).with_hub();
+        scenario.lent_epochs = 6;
         let wait = scenario.run().map(|summary| summary.longest_wait);
         assert!(wait.as_ref().is_ok_and(|wait| wait.as_millis() < 250), "seed {seed}: {wait:?}");
     }

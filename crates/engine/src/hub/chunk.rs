@@ -1,16 +1,15 @@
-//! A chunk: some consecutive transactions of a batch, which are declared together, and later run together.
+//! A chunk: some consecutive transactions of a batch, which are declared together, and later
+//! [run](super::private) together.
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Slot, TableId, table_of};
+use ledgerline_api::erased::{Rules, TableId, slot_of, table_of};
 use ledgerline_protocol::batch::{Batch, Header, Run};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{LaneId, Layout, Spillable};
+use ledgerline_protocol::{Layout, Spillable, range_of_slot};
 
-use super::cells::{Cell, Lent, Mention, NO_SUCH_CELL, Row};
 use super::facts::Facts;
 use super::mail::Pieces;
-use super::runner::{Opened, Outcomes, Runner, SpareFrames};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 use crate::report::{SAMPLED_KEYS, sampled_places};
@@ -47,7 +46,7 @@ pub(super) fn cut(batch: &Batch, layout: &Layout) -> Vec<Cut> {
         let stream = run.partition.stream;
         // Its records are copied, or counted against a limit, from its start to its end.
         let is_whole = passes_on(layout, run.partition)
-            || layout.uses_registry(stream) && batch.rules == ledgerline_api::erased::Rules::First;
+            || layout.uses_registry(stream) && batch.rules == Rules::First;
         let (mut first, mut next_batch) = (0, 0);
         loop {
             if place - open.first >= size && run.count > 0 {
@@ -104,7 +103,11 @@ impl Stretch {
 pub(crate) struct Chunk {
     /// Each [`Transaction`]. Events that were rejected while being declared have none.
     pub(super) transactions: Bytes,
-    /// The keys that they declare in each range.
+    /// For each, where it ends, and where its uses do.
+    pub(super) ends: Vec<(usize, usize)>,
+    /// The range and table of each key of each.
+    pub(super) uses: Vec<(u16, TableId)>,
+    /// Those keys, for each range.
     pub(super) keys: Pieces,
     /// What they add to their epoch's.
     pub(super) facts: Facts,
@@ -135,9 +138,11 @@ pub(super) fn declare(
     let mut sampled = sampled_places(epoch, if is_sampled { batch.events() } else { 0 })
         .skip_while(|&place| place < cut.first as usize)
         .peekable();
-    let mut add_key = |key: Key, facts: &mut Facts| {
-        key.write(&mut keys[usize::from(layout.range_of(key.bytes).0)]);
-        facts.keys += 1;
+    let (mut ends, mut uses) = (Vec::with_capacity(events), Vec::with_capacity(4 * events));
+    let mut add_key = |key: Key, (facts, uses): (&mut Facts, &mut Vec<_>)| {
+        let range = range_of_slot(slot_of(key.bytes), ranges as u16).0;
+        key.write(&mut keys[usize::from(range)]);
+        uses.push((range, table_of(key.bytes)));
         if application.is_scope(key.bytes) {
             facts.add_scope(key.bytes, key.writes);
         }
@@ -146,7 +151,6 @@ pub(super) fn declare(
         let records =
             declarer.declare_run(&stretch.of(&batch.runs[stretch.run])?, guard, |event| {
                 let declared = || event.declaration.keys();
-                facts.transactions += 1;
                 if sampled.next_if(|&place| place <= event.origin.place as usize).is_some() {
                     let written =
                         declared().filter(|&(key, writes)| writes && !application.is_scope(key));
@@ -158,14 +162,17 @@ pub(super) fn declare(
                 chunk.event_bytes +=
                     event.memory_bytes(declared().map(|(key, _)| key.len() + 1).sum());
                 if chunk.event_bytes <= most_bytes || event.is_poison {
-                    declared()
-                        .for_each(|(bytes, writes)| add_key(Key { bytes, writes }, &mut facts));
-                    return event.write(&mut parcel, &mut transactions);
+                    declared().for_each(|(bytes, writes)| {
+                        add_key(Key { bytes, writes }, (&mut facts, &mut uses))
+                    });
+                    event.write(&mut parcel, &mut transactions);
+                } else {
+                    facts.has_undeclared = true;
+                    event.write_undeclared(batch, &mut schemas, &mut parcel);
+                    Transaction::Undeclared(event.origin.partition.stream, &parcel)
+                        .write(&mut transactions);
                 }
-                facts.has_undeclared = true;
-                event.write_undeclared(batch, &mut schemas, &mut parcel);
-                Transaction::Undeclared(event.origin.partition.stream, &parcel)
-                    .write(&mut transactions);
+                ends.push((transactions.len(), uses.len()));
             })?;
         if stretch.first == 0 {
             chunk.records.push(records);
@@ -174,122 +181,15 @@ pub(super) fn declare(
     for read in batch.transactional_reads().filter(|_| cut.is_last) {
         parcel.clear();
         declare_read(application, read, &mut parcel, &mut transactions);
-        Reader(&parcel).list(Key::read)?.into_iter().for_each(|key| add_key(key, &mut facts));
-        facts.transactions += 1;
+        Reader(&parcel)
+            .list(Key::read)?
+            .into_iter()
+            .for_each(|key| add_key(key, (&mut facts, &mut uses)));
+        ends.push((transactions.len(), uses.len()));
     }
-    chunk.facts = facts;
+    chunk.facts = Facts { transactions: ends.len(), keys: uses.len(), ..facts };
+    (chunk.ends, chunk.uses) = (ends, uses);
     chunk.keys = keys.into_iter().map(Bytes::from).collect();
     (chunk.transactions, chunk.envelopes) = (transactions.into(), declarer.finish());
     Ok(chunk)
-}
-
-/// What came of a chunk once it had its loans.
-pub(crate) struct Ran {
-    /// Of the transactions that it ran itself.
-    pub(super) outcomes: Outcomes,
-    /// For each transaction, 0 if it is one of those, and 1 if it is passed to the hub.
-    pub(super) runner_of: Vec<u16>,
-    /// Each passed transaction, and then a [`Mention`] for each of its keys.
-    pub(super) work: Bytes,
-    /// For each range, a `Mention` of each row that the chunk has changed or passed on.
-    pub(super) early: Pieces,
-}
-
-/// A row that a chunk has been lent, or that is shared.
-struct Borrowed<'a> {
-    cell: Cell,
-    range: u16,
-    table: TableId,
-    may_write: bool,
-    /// `None` if the hub has it.
-    row: Option<Row<'a>>,
-    /// Its place in the chunk's frame, if a transaction there uses it.
-    slot: Option<Slot>,
-}
-
-/// Runs the transactions that have all their rows, until they have produced `room_bytes`. It passes the
-/// others to the hub, which is always right. `loans` has a piece for each range.
-pub(super) fn run(
-    (setup, spares, guard): (&Setup, &SpareFrames, &dyn Guard),
-    (facts, lane, room_bytes): (Facts, LaneId, usize),
-    chunk: &Chunk,
-    loans: &[Bytes],
-) -> Result<Ran, Unfinished> {
-    let mut runner = Runner::new(setup, facts, spares);
-    let mut loans = Vec::from_iter(loans.iter().map(|loan| (Reader(loan), Vec::new())));
-    let mut borrowed = Vec::<Borrowed>::with_capacity(chunk.facts.keys);
-    let mut uses = Vec::<u32>::with_capacity(chunk.facts.keys);
-    // For each transaction: its bytes, where its uses end, and whether it is in the frame.
-    let mut sorted = Vec::with_capacity(chunk.facts.transactions);
-    let (mut transactions, mut slots) = (Reader(&chunk.transactions), Vec::new());
-    for _ in 0..chunk.facts.transactions {
-        let (start, first_use) = (transactions.0, uses.len());
-        let transaction = Opened::read(lane, &mut transactions)?;
-        let mut is_private = !matches!(transaction, Opened::Undeclared(..));
-        transaction.each_key(|key| {
-            let (range, table) = (setup.layout.range_of(key).0, table_of(key));
-            let (loan, copies) = &mut loans[usize::from(range)];
-            let (cell, may_write, row) = match Lent::read(loan)? {
-                Lent::Shared(cell) => (cell, false, None),
-                Lent::Own(cell, row) => (cell, true, Some(row)),
-                Lent::Copy(cell, row) => {
-                    copies.push(borrowed.len() as u32);
-                    (cell, false, Some(row))
-                }
-                Lent::Again(place) => {
-                    uses.push(*copies.get(place as usize).ok_or(NO_SUCH_CELL)?);
-                    return Ok(());
-                }
-            };
-            is_private &= row.is_some();
-            uses.push(borrowed.len() as u32);
-            borrowed.push(Borrowed { cell, range, table, may_write, row, slot: None });
-            Ok(())
-        })?;
-        if is_private {
-            slots.clear();
-            for &index in &uses[first_use..] {
-                let Borrowed { table, row, slot, .. } = &mut borrowed[index as usize];
-                slots.push(*slot.get_or_insert_with(|| runner.add_row(*table, row.flatten())));
-            }
-            runner.add(transaction, &slots, setup)?;
-        }
-        sorted.push((&start[..start.len() - transactions.0.len()], uses.len(), is_private));
-    }
-    runner.run((runner.len(), room_bytes), None, setup, guard)?;
-
-    let passed = chunk.facts.transactions - runner.ran();
-    let mut work = Vec::with_capacity(
-        chunk.transactions.len() / chunk.facts.transactions.max(1) * passed * 3 / 2,
-    );
-    let early_bytes = runner.produced_bytes() / loans.len() + 4 * chunk.facts.keys / loans.len();
-    let mut early = Vec::from_iter(loans.iter().map(|_| Vec::with_capacity(early_bytes)));
-    let (mut runner_of, mut first_use, mut ran) =
-        (Vec::with_capacity(chunk.facts.transactions), 0, runner.ran());
-    for (bytes, end, is_private) in sorted {
-        let has_run = is_private && ran > 0;
-        ran -= usize::from(has_run);
-        runner_of.push(u16::from(!has_run));
-        if !has_run {
-            work.extend_from_slice(bytes);
-        }
-        for &index in &uses[std::mem::replace(&mut first_use, end)..end] {
-            let Borrowed { cell, range, may_write, row, slot, .. } = &mut borrowed[index as usize];
-            let (cell, early) = (*cell, &mut early[usize::from(*range)]);
-            match slot.filter(|_| has_run) {
-                Some(slot) if *may_write && runner.frame().is_changed(slot) => {
-                    Mention { cell, row: Some(runner.frame().row(slot)) }.write(early);
-                }
-                Some(_) => {}
-                None => {
-                    Mention { cell, row: row.take() }.write(&mut work);
-                    if *may_write {
-                        Mention { cell, row: None }.write(early);
-                    }
-                }
-            }
-        }
-    }
-    let (outcomes, early) = (runner.outcomes(0..runner.ran(), setup), early.into_iter());
-    Ok(Ran { outcomes, runner_of, work: work.into(), early: early.map(Bytes::from).collect() })
 }

@@ -10,9 +10,10 @@ use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Spillable, Step};
 
 use super::Product;
-use super::chunk::{self, Chunk, Ran};
+use super::chunk::{self, Chunk};
 use super::facts::Facts;
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
+use super::private::{self, Ran};
 use super::runner::{self, SpareFrames};
 use crate::Stop;
 use crate::context::Urgency;
@@ -165,7 +166,7 @@ impl Passage {
             let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.facts.keys);
             let spares = spares.clone();
             context.spawn_guarded(self.epoch, Urgency::OldestFirst, move |setup, guard| {
-                let ran = chunk::run(
+                let ran = private::run(
                     (setup, &spares, guard),
                     (facts, lane, room_bytes),
                     &chunk,

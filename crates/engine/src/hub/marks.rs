@@ -4,56 +4,59 @@
 //! write it, or if only that transaction uses it and no earlier epoch of the window may write it.
 //! Otherwise it is *shared*. Earlier readers never matter, as they have their copies.
 //!
-//! A scope is always shared. A row within one is *withheld* if the window may write it through that scope,
-//! or if this epoch both has that scope and may write the row. The hub then asks for it in its turn.
+//! A range moves between cores, so a table of the whole window's keys would miss the cache for each key.
+//! An epoch instead has a small table of its own keys, for a moment. The hashes of the keys that the earlier
+//! epochs may write are read past that, in order.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
-use ledgerline_api::Application;
-use ledgerline_api::erased::{TableId, slot_of, table_of};
+use ledgerline_api::erased::slot_of;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cells::{Cell, Row};
 use super::facts::Facts;
+use super::scopes::ScopeMarks;
 use crate::Setup;
 use crate::owner::rows::RowHandle;
 use crate::transaction::Key;
 
 /// A cell's number takes two more bits in a loan.
 const MOST_KEY_BYTES: usize = 1 << 30;
+const NO_CELL: Cell = Cell::MAX;
+/// With so many bits for each place of an epoch's table, about one other key in 50 passes its filter.
+const FILTER_BITS_PER_PLACE: usize = 16;
 
 pub(super) struct Marks {
     slots: Range<u16>,
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
-    /// Each key's newest cell. Nothing is removed: an entry of an epoch that has left the window matches no
-    /// key, and `older` is emptied once it has only such entries.
-    newer: HashTable<Latest>,
-    older: HashTable<Latest>,
-    /// The last epoch with entries in `older`.
-    older_until: Epoch,
     /// Consecutive ones, oldest first.
     epochs: VecDeque<Marked>,
     spare: Vec<Marked>,
-    /// For each table, the last epoch that had a scope there, and the last that might write any of its rows.
-    scoped_in: Vec<Epoch>,
-    wholly_written_in: Vec<Epoch>,
-    application: Arc<Application>,
+    scopes: ScopeMarks,
 }
 
+/// One use of a key.
 #[derive(Clone, Copy)]
-struct Latest {
+struct Use {
     hash: u32,
-    /// The lower half of its number.
-    epoch: u32,
-    cell: Cell,
+    key_start: u32,
+    key_bytes: u16,
+    writes: bool,
+}
+
+/// Finds the cells of the epoch that is being marked.
+struct Index {
+    /// Open addressing, at most half full.
+    places: Vec<Cell>,
+    /// Each cell's hash.
+    hashes: Vec<u32>,
+    /// A bit for each of those.
+    filter: Vec<u64>,
 }
 
 /// One epoch's cells in one range.
@@ -71,9 +74,13 @@ pub(super) struct Marked {
     /// The rows that were read for the cells, and those that lanes have returned.
     pub rows: Vec<u8>,
     pub are_early_rows_stored: bool,
+    /// The hash and the cell of each key that it may write.
+    written: Vec<(u32, Cell)>,
+    /// The cells that are scopes.
+    pub scopes: Vec<Cell>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Mark {
     key_start: u32,
     key_bytes: u16,
@@ -81,7 +88,7 @@ pub(super) struct Mark {
     pub uses: u16,
     pub may_write: bool,
     pub state: State,
-    /// The last earlier epoch of the window that may write the row, and its cell. It is 0 ago if there is none.
+    /// If the row is inherited, the last earlier epoch that may write it, and its cell there.
     pub written_epochs_ago: u8,
     pub written_cell: Cell,
     row_start: u32,
@@ -91,9 +98,10 @@ pub(super) struct Mark {
 }
 
 /// Where the newest value of a cell's row is.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum State {
     /// In the store, and it is yet to be read.
+    #[default]
     Unread,
     /// In the store, and in the epoch's `rows`.
     Read,
@@ -137,179 +145,91 @@ impl Mark {
     }
 }
 
-impl Marks {
-    pub fn new(slots: Range<u16>, Setup { application, ledger, .. }: &Setup) -> Marks {
-        Marks {
-            slots,
-            seed: *ledger,
-            scoped_in: vec![Epoch(0); application.tables().len()],
-            wholly_written_in: vec![Epoch(0); application.tables().len()],
-            application: application.clone(),
-            newer: HashTable::new(),
-            older: HashTable::new(),
-            older_until: Epoch(0),
-            epochs: VecDeque::new(),
-            spare: Vec::new(),
+impl Index {
+    fn new(uses: usize) -> Index {
+        let places = (2 * uses).next_power_of_two().max(4);
+        let filter = vec![0; places * FILTER_BITS_PER_PLACE / u64::BITS as usize];
+        Index { places: vec![NO_CELL; places], hashes: Vec::with_capacity(uses), filter }
+    }
+
+    /// The first cell with this hash that `is_it`, or else the free place for it.
+    #[inline(always)]
+    fn find(&self, hash: u32, is_it: impl Fn(Cell) -> bool) -> Result<Cell, usize> {
+        let mut place = hash as usize;
+        loop {
+            place &= self.places.len() - 1;
+            match self.places[place] {
+                NO_CELL => return Err(place),
+                cell if self.hashes[cell as usize] == hash && is_it(cell) => return Ok(cell),
+                _ => place += 1,
+            }
         }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, hash: u32, place: usize) -> Cell {
+        let (cell, word) = (self.hashes.len() as Cell, self.word_of(hash));
+        self.places[place] = cell;
+        self.hashes.push(hash);
+        self.filter[word] |= 1 << (hash % u64::BITS);
+        cell
+    }
+
+    #[inline(always)]
+    fn may_have(&self, hash: u32) -> bool {
+        self.filter[self.word_of(hash)] >> (hash % u64::BITS) & 1 == 1
+    }
+
+    #[inline(always)]
+    fn word_of(&self, hash: u32) -> usize {
+        (hash / u64::BITS) as usize & (self.filter.len() - 1)
+    }
+}
+
+impl Marks {
+    pub fn new(slots: Range<u16>, setup: &Setup) -> Marks {
+        let (epochs, spare) = (VecDeque::new(), Vec::new());
+        Marks { slots, seed: setup.ledger, epochs, spare, scopes: ScopeMarks::new(setup) }
     }
 
     /// Gives the next epoch's keys their cells. There is a piece for each chunk.
     pub fn mark(&mut self, facts: Facts, pieces: &[Bytes]) -> Result<(), Malformed> {
-        if self.older_until <= facts.lent_after {
-            self.older.clear();
-            std::mem::swap(&mut self.older, &mut self.newer);
-            self.older_until = facts.epoch.minus(1);
-        }
         let mut marked = Marked { facts, ..self.spare.pop().unwrap_or_default() };
-        pieces.iter().for_each(|piece| marked.keys.extend_from_slice(piece));
-        if marked.keys.len() > MOST_KEY_BYTES {
+        let uses = self.read_uses(pieces, &mut marked)?;
+        let mut reach = (facts.epoch.0 - facts.lent_after.0 - 1) as usize;
+        reach = reach.saturating_sub(planted!("a-mark-leaves-an-epoch-early").into());
+        let window = self.epochs.iter().rev().take(reach);
+        if !uses.is_empty() {
+            let index = marked.give_cells(&uses);
+            (1..).zip(window.clone()).for_each(|earlier| marked.inherit(&index, earlier));
+        }
+        self.scopes.mark(&mut marked, window);
+        self.epochs.push_back(marked);
+        Ok(())
+    }
+
+    fn read_uses(&self, pieces: &[Bytes], marked: &mut Marked) -> Result<Vec<Use>, Malformed> {
+        let bytes: usize = pieces.iter().map(Bytes::len).sum();
+        if bytes > MOST_KEY_BYTES {
             return Err(Malformed("an epoch has too many keys"));
         }
-        let mut start = 0;
+        let mut uses = Vec::with_capacity(bytes / 8);
         for piece in pieces {
-            self.mark_chunk(start..start + piece.len(), &mut marked)?;
-            marked.chunk_ends.push(marked.uses.len() as u32);
-            start += piece.len();
-        }
-        marked.handles.resize(marked.cells.len(), RowHandle::default());
-        self.epochs.push_back(marked);
-        let tables = (0..=u8::MAX).map(TableId).zip(&mut self.scoped_in);
-        for ((table, scoped_in), written_in) in tables.zip(&mut self.wholly_written_in) {
-            if facts.has_undeclared || facts.scoped.contains(table) {
-                *scoped_in = facts.epoch;
-            }
-            if facts.has_undeclared || facts.wholly_written.contains(table) {
-                *written_in = facts.epoch;
-            }
-        }
-        if self.scoped_in.iter().any(|&epoch| epoch > facts.lent_after) {
-            self.mark_scopes(&facts);
-        }
-        Ok(())
-    }
-
-    /// Finds the newest epoch's scopes, and withholds the rows that conflict with any of the window's.
-    fn mark_scopes(&mut self, facts: &Facts) {
-        let is_in_window = |epoch: Epoch| match planted!("a-scope-conflicts-only-in-its-epoch") {
-            true => epoch == facts.epoch,
-            false => epoch > facts.lent_after,
-        };
-        for cell in 0..self.of(facts.epoch).cells.len() {
-            let Marked { keys, cells, .. } = self.of(facts.epoch);
-            let (key, may_write) = (cells[cell].key(keys), cells[cell].may_write);
-            let table = usize::from(table_of(key).0);
-            if !self.scoped_in.get(table).copied().is_some_and(is_in_window) {
-                continue;
-            }
-            let conflicts_with = |(ago, parent): (u32, Mark)| {
-                let written_ago = ago + u32::from(parent.written_epochs_ago);
-                parent.may_write
-                    || ago == 0 && may_write && !planted!("a-look-up-runs-beside-a-private-writer")
-                    || parent.written_epochs_ago > 0
-                        && is_in_window(facts.epoch.minus(written_ago.into()))
-            };
-            let schema = &self.application.tables()[table];
-            let state = if schema.is_scope(key) {
-                State::Scope
-            } else if is_in_window(self.wholly_written_in[table])
-                || may_write && facts.wholly_scoped.contains(schema.id())
-                || schema
-                    .parent_of(key)
-                    .and_then(|it| self.latest(it, facts))
-                    .is_some_and(conflicts_with)
-            {
-                State::Withheld
-            } else {
-                continue;
-            };
-            self.of_mut(facts.epoch).cells[cell].state = state;
-        }
-    }
-
-    /// A key's newest mark in the window of the newest epoch, and how many epochs ago that was made.
-    fn latest(&self, key: &[u8], facts: &Facts) -> Option<(u32, Mark)> {
-        let (hash, mut found) = (xxh3_64_with_seed(key, self.seed) as u32, None);
-        let mut is_same = |latest: &Latest| {
-            let ago = (facts.epoch.0 as u32).wrapping_sub(latest.epoch);
-            if latest.hash == hash && facts.epoch.minus(ago.into()) > facts.lent_after {
-                let Marked { keys, cells, .. } = self.of(facts.epoch.minus(ago.into()));
-                found =
-                    Some((ago, cells[latest.cell as usize])).filter(|(_, it)| it.key(keys) == key);
-            }
-            found.is_some()
-        };
-        self.newer
-            .find(widen(hash), &mut is_same)
-            .or_else(|| self.older.find(widen(hash), is_same));
-        found
-    }
-
-    fn mark_chunk(&mut self, piece: Range<usize>, marked: &mut Marked) -> Result<(), Malformed> {
-        let Marked { facts, keys, cells, uses, .. } = marked;
-        let epoch = facts.epoch.0 as u32;
-        let reach = (facts.epoch.0 - facts.lent_after.0) as u32;
-        let reach = reach - u32::from(planted!("a-mark-leaves-an-epoch-early") && reach > 1);
-        let mut reader = Reader(&keys[piece.clone()]);
-        while !reader.is_empty() {
-            let Key { bytes: key, writes } = Key::read(&mut reader)?;
-            if !self.slots.contains(&slot_of(key)) {
-                return Err(Malformed("a key has come to another range"));
-            }
-            let hash = xxh3_64_with_seed(key, self.seed) as u32;
-            // Returns how many epochs ago an entry was made, and its mark, if it is this key's.
-            let look = |latest: &Latest| {
-                let ago = epoch.wrapping_sub(latest.epoch);
-                if latest.hash != hash || ago >= reach {
-                    return None;
+            let start = marked.keys.len();
+            marked.keys.extend_from_slice(piece);
+            let mut reader = Reader(&marked.keys[start..]);
+            while !reader.is_empty() {
+                let Key { bytes: key, writes } = Key::read(&mut reader)?;
+                if !self.slots.contains(&slot_of(key)) {
+                    return Err(Malformed("a key has come to another range"));
                 }
-                let earlier = self.epochs.get(self.epochs.len() - ago as usize);
-                let (cells, keys) = earlier.map_or((&*cells, &*keys), |it| (&it.cells, &it.keys));
-                let mark = &cells[latest.cell as usize];
-                (mark.key(keys) == key).then_some((ago, latest.cell, *mark))
-            };
-            let mut found = None;
-            let mut is_same = |latest: &Latest| {
-                found = look(latest);
-                found.is_some()
-            };
-            let own = Latest { hash, epoch, cell: cells.len() as Cell };
-            match self.newer.entry(widen(hash), &mut is_same, |latest| widen(latest.hash)) {
-                Entry::Occupied(entry) if entry.get().epoch == epoch => {
-                    let cell = entry.get().cell;
-                    let mark = &mut cells[cell as usize];
-                    mark.uses = mark.uses.saturating_add(1);
-                    mark.may_write |= writes;
-                    uses.push(cell);
-                    continue;
-                }
-                Entry::Occupied(mut entry) => *entry.get_mut() = own,
-                Entry::Vacant(entry) => {
-                    entry.insert(own);
-                    self.older.find(widen(hash), is_same);
-                }
+                let key_start = (marked.keys.len() - reader.0.len() - key.len()) as u32;
+                let hash = xxh3_64_with_seed(key, self.seed) as u32;
+                uses.push(Use { hash, key_start, key_bytes: key.len() as u16, writes });
             }
-            let writer = found.and_then(|(ago, cell, mark)| match mark.written_epochs_ago {
-                _ if mark.may_write => Some((ago, cell)),
-                0 => None,
-                _ if planted!("a-reader-hides-an-earlier-writer") => None,
-                before => Some((ago + u32::from(before), mark.written_cell)),
-            });
-            let (ago, written_cell) = writer.filter(|&(ago, _)| ago < reach).unwrap_or_default();
-            uses.push(own.cell);
-            cells.push(Mark {
-                key_start: (piece.end - reader.0.len() - key.len()) as u32,
-                key_bytes: key.len() as u16,
-                uses: 1,
-                may_write: writes,
-                state: if ago == 0 { State::Unread } else { State::Inherited },
-                written_epochs_ago: ago as u8,
-                written_cell,
-                row_start: 0,
-                row_end: 0,
-                copies_before: 0,
-            });
+            marked.chunk_ends.push(uses.len() as u32);
         }
-        Ok(())
+        Ok(uses)
     }
 
     /// An epoch that has been marked, and not forgotten.
@@ -335,14 +255,76 @@ impl Marks {
             marked.uses.clear();
             marked.chunk_ends.clear();
             marked.rows.clear();
+            marked.written.clear();
+            marked.scopes.clear();
             marked.are_early_rows_stored = false;
             self.spare.push(marked);
         }
     }
 }
 
-/// Spreads a hash over the bits that a table uses.
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+impl Marked {
+    /// Gives each distinct key a cell.
+    fn give_cells(&mut self, uses: &[Use]) -> Index {
+        let (keys, cells, mut index) = (&self.keys, &mut self.cells, Index::new(uses.len()));
+        cells.reserve(uses.len());
+        self.uses.extend(uses.iter().map(|&Use { hash, key_start, key_bytes, writes }| {
+            let key = || &keys[key_start as usize..][..key_bytes.into()];
+            match index.find(hash, |cell| cells[cell as usize].key(keys) == key()) {
+                Ok(cell) => {
+                    let mark = &mut cells[cell as usize];
+                    mark.uses = mark.uses.saturating_add(1);
+                    mark.may_write |= writes;
+                    cell
+                }
+                Err(place) => {
+                    cells.push(Mark {
+                        key_start,
+                        key_bytes,
+                        uses: 1,
+                        may_write: writes,
+                        ..Mark::default()
+                    });
+                    index.add(hash, place)
+                }
+            }
+        }));
+        self.handles.resize(cells.len(), RowHandle::default());
+        let hashed = index.hashes.iter().copied().zip(0..).zip(&*cells);
+        self.written.extend(hashed.filter(|(_, mark)| mark.may_write).map(|(hashed, _)| hashed));
+        index
+    }
+
+    /// Notes the rows that an earlier epoch may write. The later ones of the window must have come first.
+    fn inherit(&mut self, index: &Index, (epochs_ago, earlier): (u8, &Marked)) {
+        // This has no branch that depends on a hash.
+        let (mut passed, mut count) = (vec![(0, 0); earlier.written.len() + 1], 0);
+        for &(hash, cell) in &earlier.written {
+            passed[count] = (hash, cell);
+            count += usize::from(index.may_have(hash));
+        }
+        let Marked { keys, cells, .. } = self;
+        let is_open =
+            |mark: &Mark| mark.state == State::Unread || planted!("an-older-writer-hides-a-newer");
+        passed.truncate(count);
+        passed.retain(|&(hash, _)| index.find(hash, |cell| is_open(&cells[cell as usize])).is_ok());
+        // The earlier keys are not in the cache, and these loads of them overlap.
+        let their_keys =
+            passed.iter().map(|&(_, cell)| earlier.cells[cell as usize].key(&earlier.keys));
+        let their_keys = Vec::from_iter(their_keys.map(|key| (key, key[0])));
+        for ((hash, written_cell), (key, table)) in passed.into_iter().zip(their_keys) {
+            let is_same = |own: &[u8]| own[0] == table && own == key;
+            if let Ok(cell) = index.find(hash, |cell| is_same(cells[cell as usize].key(keys)))
+                && let mark = &mut cells[cell as usize]
+                && is_open(mark)
+            {
+                *mark = Mark {
+                    state: State::Inherited,
+                    written_epochs_ago: epochs_ago,
+                    written_cell,
+                    ..*mark
+                };
+            }
+        }
+    }
 }

@@ -25,7 +25,9 @@ mod look_ups;
 mod mail;
 mod marks;
 mod owner;
+mod private;
 mod runner;
+mod scopes;
 mod shared;
 mod slice;
 mod turnstile;
@@ -70,7 +72,7 @@ struct Duties {
 pub(crate) enum Product {
     /// A lane's chunk, by its number.
     Declared(LaneId, usize, chunk::Chunk),
-    Ran(LaneId, usize, chunk::Ran),
+    Ran(LaneId, usize, private::Ran),
     Ranges(Vec<owner::Travelling>),
     /// The hub's run is loaded, and waits for its turn.
     Queued,

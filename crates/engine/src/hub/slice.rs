@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, Slot, table_of};
-use ledgerline_protocol::LaneId;
+use ledgerline_api::erased::{Declaration, Slot, slot_of, table_of};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{LaneId, range_of_slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cells::{Cell, LateReturn, Mention, NO_SUCH_CELL, Source, Supplied};
@@ -140,7 +140,7 @@ impl Slice {
             let first_use = uses.len();
             transaction.each_key(|key| {
                 let Mention { cell, row } = Mention::read(reader)?;
-                let range = setup.layout.range_of(key).0;
+                let range = range_of_slot(slot_of(key), supplies.len() as u16).0;
                 let cells = starts[usize::from(range)]..starts[usize::from(range) + 1];
                 let slot = slots[cells].get_mut(cell as usize).ok_or(NO_SUCH_CELL)?;
                 if *slot == NO_SLOT {

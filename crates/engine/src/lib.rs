@@ -14,7 +14,8 @@
 //!    `ledgerline-publisher` crate then writes it exactly once.
 //! 6. What it has emitted and changed goes to the shards that hold those `outputs`.
 //!
-//! `groups` follows one epoch through those roles, the `exchange` moves their payloads between
+//! `groups` follows one epoch through those roles. A layout may instead name the `hub`, which replaces
+//! steps 2 to 4. The `exchange` moves their payloads between
 //! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
 //! may answer while a deploy is under way. `timers` finds the timers that are due. Work that needs no state runs as
 //! `jobs`, on any thread. `io` is the contract with the shell, and `replica` routes each input.

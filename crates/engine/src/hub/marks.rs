@@ -26,6 +26,9 @@ use crate::transaction::Key;
 
 /// A cell's number takes two more bits in a loan.
 const MOST_KEY_BYTES: usize = 1 << 30;
+/// The memory of a forgotten epoch is kept if its keys and rows took no more than this each, for so many epochs.
+const USUAL_CELL_BYTES: usize = 128;
+const MOST_SPARES: usize = 2;
 const NO_CELL: Cell = Cell::MAX;
 /// With so many bits for each place of an epoch's table, about one other key in 50 passes its filter.
 const FILTER_BITS_PER_PLACE: usize = 16;
@@ -246,7 +249,10 @@ impl Marks {
     /// Forgets the epochs up to this one. The memory of an ordinary one is used again.
     pub fn forget(&mut self, last: Epoch, most_spare_bytes: usize) {
         while let Some(mut marked) = self.epochs.pop_front_if(|it| it.facts.epoch <= last) {
-            if marked.keys.capacity() + marked.rows.capacity() > most_spare_bytes {
+            let most_bytes = most_spare_bytes.max(USUAL_CELL_BYTES * marked.cells.len());
+            if marked.keys.capacity() + marked.rows.capacity() > most_bytes
+                || self.spare.len() >= MOST_SPARES
+            {
                 continue;
             }
             marked.keys.clear();

@@ -19,7 +19,7 @@ use crate::transaction::{Key, Transaction, put_read_outcome};
 use crate::{Setup, search};
 
 /// No more frames than this are kept for their memory.
-const MOST_SPARE_FRAMES: usize = 16;
+const MOST_SPARE_FRAMES: usize = 8;
 
 /// A transaction that has been read as far as its keys.
 #[derive(Clone, Copy)]
@@ -133,7 +133,8 @@ impl Runner {
             read_ends: Vec::new(),
             read_bytes: 0,
             lent_bytes: 0,
-            spare_bytes: setup.batch_share_bytes() / 2,
+            spare_bytes: (setup.batch_share_bytes() / 4)
+                .max(4 * setup.layout.limits.small_row_bytes * facts.keys),
         }
     }
 
@@ -268,6 +269,7 @@ impl Runner {
             }
         }
         match looked_up.filter(|_| progress == Progress::Missed) {
+            Some(_) if self.defers_reads(setup) => {}
             Some(rows) => self.scout_searches(rows, setup)?,
             None if progress == Progress::Held => return Err(Unfinished::Held),
             None => {}
@@ -337,11 +339,13 @@ impl Runner {
                 let rows = looked_up.ok_or(Malformed("a search has no scopes"))?;
                 rows.begin_event();
                 let outcome = search::find(Scan::clone(scan), &frame.view(rows))?;
-                if rows.has_missed() {
+                // Once reads are deferred, none is worth a round.
+                if rows.has_missed() && most_bytes == usize::MAX {
                     read.may_miss = false;
                     return Ok(Progress::Missed);
                 }
-                out.put_bytes(if outcome.len() <= most_bytes { &outcome } else { &[] });
+                let is_answered = outcome.len() <= most_bytes && !rows.has_missed();
+                out.put_bytes(if is_answered { &outcome } else { &[] });
                 self.read_bytes += outcome.len();
             }
         }

@@ -62,6 +62,7 @@ pub use outputs::{ExpiringRows, SortedStore};
 pub use owner::rows::{
     Asker, Changes, Cold, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_SLOT_BYTES, Merge,
     PinnedScan, RangeRows, ResidentTable, RowHandle, SlotCopies, SlotRows, most_resident_row_bytes,
+    prefetch,
 };
 pub use part::{Part, SetAside};
 pub use posted::request_keys::{KeyRecords, RestoredKeys};

@@ -18,6 +18,7 @@ use rocksdb::{
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::appended::Floors;
 use super::cache::Size;
 use super::expiry::Expiry;
 use super::folder::{Damage, Folder, Mark};
@@ -27,6 +28,9 @@ use super::folder::{Damage, Folder, Mark};
 const LATE: Compaction = Compaction { sorted_runs: 1024, least_merged: 32, waste_percent: 10_000 };
 /// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
+/// For the index of row files. A lookup reads every run, and only a fold makes any of it waste.
+const INDEX: Compaction = Compaction { sorted_runs: 6, least_merged: 3, ..LATE };
+const INDEX_FAMILY: &str = "index of row files";
 /// A sorted run takes a level while one is free, and after that each of its files counts as a run.
 /// There must not be hundreds: RocksDB describes them all in a buffer that it does not check.
 const LEVELS: i32 = 48;
@@ -47,6 +51,8 @@ const KEY_TRAILER_BYTES: usize = 8;
 #[derive(Clone, Copy)]
 pub(super) enum Family {
     Rows(TableId),
+    /// The index of all tables' row files.
+    Index,
     /// It belongs to no table.
     Barrier,
 }
@@ -68,7 +74,10 @@ pub(super) struct Database {
     cache: rocksdb::Cache,
     most_cache_bytes: usize,
     /// How to write a file that will be ingested.
-    pub file_options: Options,
+    file_options: Options,
+    index_options: Options,
+    /// How many files the process may have open.
+    pub file_limit: u64,
     /// [`LATE`], within the limit on open files.
     late: Compaction,
     /// Whether each table follows that.
@@ -87,7 +96,7 @@ impl Database {
     pub fn open(
         folder: &Folder,
         tables: &[TableSchema],
-        expiry: &Expiry,
+        (expiry, floors): (&Expiry, &Arc<Floors>),
         mark: Option<&Mark>,
         cache_bytes: usize,
         cores: usize,
@@ -96,7 +105,8 @@ impl Database {
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
-        let files_per_table = raise_file_limit() / 2 / tables.len().max(1) as u64;
+        let file_limit = raise_file_limit();
+        let files_per_table = file_limit / 2 / tables.len().max(1) as u64;
         let sorted_runs = files_per_table.clamp(LATE.least_merged.into(), LATE.sorted_runs.into());
         let late = Compaction { sorted_runs: sorted_runs as u32, ..LATE };
         // Compaction waits until each piece is on the disk, before it hands over the next.
@@ -117,7 +127,7 @@ impl Database {
 
         let most_cache_bytes = cache_bytes.max(LEAST_CACHE_BYTES);
         let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
-        let file_options = file_options(&cache);
+        let (file_options, index_options) = (file_options(&cache), index_options(floors));
         let families: Vec<_> = tables.iter().map(|it| format!("table {}", it.name())).collect();
         let mut found = match DB::list_cf(&options, path) {
             Err(error) if is_shortage(&error) => return Err(error),
@@ -125,7 +135,8 @@ impl Database {
         };
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
-        found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
+        found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && name != INDEX_FAMILY);
+        found.retain(|name| !families.contains(name));
         let is_late = |table: TableId| {
             let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
             filter.is_some_and(|it| it.is_mostly_inserted)
@@ -139,9 +150,10 @@ impl Database {
                 .map(TableId)
                 .zip(&families)
                 .map(|(table, name)| {
-                    (name, with_expiry(table_options(is_late(table)), table, expiry))
+                    (&**name, with_expiry(table_options(is_late(table)), table, expiry))
                 })
-                .chain(found.iter().map(|name| (name, table_options(true))))
+                .chain(found.iter().map(|name| (&**name, table_options(true))))
+                .chain([(INDEX_FAMILY, index_options.clone())])
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
@@ -156,6 +168,8 @@ impl Database {
             cache,
             most_cache_bytes,
             file_options,
+            index_options,
+            file_limit,
             late,
             is_compacted_late,
             is_ordered: tables.iter().map(TableSchema::is_ordered).collect(),
@@ -174,6 +188,29 @@ impl Database {
     /// Merges all of a table's files, if it can.
     pub fn compact(&self, table: TableId) {
         self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// Merges the files that have a table's part of the index, if it can.
+    pub fn compact_index(&self, table: TableId) {
+        let (index, end) = (self.handle(Family::Index), [table.0, u8::MAX]);
+        self.database.compact_range_cf(index, Some([table.0]), Some(end));
+    }
+
+    /// How to write a file that will be ingested.
+    pub fn file_options(&self, family: Family) -> &Options {
+        if matches!(family, Family::Index) { &self.index_options } else { &self.file_options }
+    }
+
+    /// One bucket of the index.
+    pub fn bucket(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, Error> {
+        self.database.get_pinned_cf(self.handle(Family::Index), key)
+    }
+
+    /// About the size of a table's part of the index.
+    pub fn index_bytes(&self, table: TableId) -> u64 {
+        let (start, end) = ([table.0], [table.0, u8::MAX]);
+        let keys = [rocksdb::Range::new(&start, &end)];
+        self.database.get_approximate_sizes_cf(self.handle(Family::Index), &keys)[0]
     }
 
     /// Lets RocksDB's cache take so much, within its bounds.
@@ -301,6 +338,7 @@ impl Database {
     fn handle(&self, family: Family) -> &ColumnFamily {
         let name = match family {
             Family::Rows(table) => &self.families[usize::from(table.0)],
+            Family::Index => INDEX_FAMILY,
             Family::Barrier => DEFAULT_COLUMN_FAMILY_NAME,
         };
         self.database.cf_handle(name).expect("every column family was opened")
@@ -326,6 +364,21 @@ fn logger(damage: Arc<Damage>) -> InfoLogger {
             tracing::warn!("RocksDB says: {line}");
         }
     })
+}
+
+/// Every run has nearly every bucket, and hashes do not compress. A bucket is seldom read twice, so none
+/// is cached. The files' own indexes stay in memory, at a few MiB for each run however large it is.
+fn index_options(floors: &Arc<Floors>) -> Options {
+    let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
+    blocks.disable_cache();
+    blocks.set_index_block_restart_interval(8);
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::None);
+    let floors = floors.clone();
+    options.set_merge_operator_associative("join buckets", move |key, first, later| {
+        Some(floors.merge(key, first.into_iter().chain(later)))
+    });
+    table_options(&options, INDEX)
 }
 
 /// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's

@@ -23,8 +23,8 @@ pub(super) fn staging_path(folder: &Folder) -> PathBuf {
 /// Sorted files in the staging folder, which are deleted with this.
 pub(super) struct Files<'a> {
     tables: &'a Tables,
-    table: TableId,
-    adder: Adder<'a>,
+    family: Family,
+    adder: Option<Adder<'a>>,
     paths: Vec<PathBuf>,
     /// Writes to the last of the paths.
     open: Option<SortedFile<'a>>,
@@ -40,7 +40,7 @@ impl Tables {
         self.database.delete_files(table).map_err(|error| self.folder.ingestion_error(error))?;
         if self.database.disk_bytes(table) > 0 {
             let mut files = Files::new(self, table);
-            files.write(|file| file.delete_range([&[table.0], &[table.0, u8::MAX]]))?;
+            files.delete_table(table)?;
             files.finish()?;
             files.ingest()?;
         }
@@ -50,19 +50,42 @@ impl Tables {
 
 impl<'a> Files<'a> {
     pub fn new(tables: &'a Tables, table: TableId) -> Files<'a> {
-        Files { tables, table, adder: tables.filters.adder(table), paths: Vec::new(), open: None }
+        Files::of(tables, Family::Rows(table), Some(tables.filters.adder(table)))
+    }
+
+    /// For rows whose keys the filter has already.
+    pub fn of_filtered_rows(tables: &'a Tables, table: TableId) -> Files<'a> {
+        Files::of(tables, Family::Rows(table), None)
+    }
+
+    pub fn of_index(tables: &'a Tables) -> Files<'a> {
+        Files::of(tables, Family::Index, None)
+    }
+
+    fn of(tables: &'a Tables, family: Family, adder: Option<Adder<'a>>) -> Files<'a> {
+        Files { tables, family, adder, paths: Vec::new(), open: None }
+    }
+
+    /// Adds the next operand in key order.
+    pub fn merge(&mut self, key: &[u8], operand: &[u8]) -> Result<()> {
+        self.write(|file| file.merge(key, operand))
+    }
+
+    /// Deletes every key of a table.
+    pub fn delete_table(&mut self, table: TableId) -> Result<()> {
+        self.write(|file| file.delete_range([&[table.0], &[table.0, u8::MAX]]))
     }
 
     /// Adds the next row in key order. `None` deletes it.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        self.adder.push(key, value.is_some());
+        self.adder.iter_mut().for_each(|adder| adder.push(key, value.is_some()));
         self.write(|file| file.push(key, value))
     }
 
     /// Ends and syncs the last file.
     pub fn finish(&mut self) -> Result<()> {
-        self.adder.flush();
+        self.adder.iter_mut().for_each(Adder::flush);
         self.end_file()
     }
 
@@ -70,7 +93,7 @@ impl<'a> Files<'a> {
         if self.paths.is_empty() {
             return Ok(());
         }
-        let ingested = self.tables.database.ingest(Family::Rows(self.table), &self.paths);
+        let ingested = self.tables.database.ingest(self.family, &self.paths);
         ingested.map_err(|error| self.tables.folder.ingestion_error(error))
     }
 
@@ -88,7 +111,7 @@ impl<'a> Files<'a> {
         self.end_file()?;
         let path = staging_path(&self.tables.folder);
         self.paths.push(path.clone());
-        let file = SortedFile::create(&path, &self.tables.database.file_options);
+        let file = SortedFile::create(&path, self.tables.database.file_options(self.family));
         let file = file.map_err(|error| self.failed(error))?;
         Ok(self.open.insert(file))
     }

@@ -5,6 +5,7 @@
 //! lock        held for as long as the state store is open
 //! label       a line of JSON and a line with its checksum; replaced atomically
 //! tables/     RocksDB
+//! rows/       for each table that is mostly inserted into, its changes in the order in which they came
 //! filters/    for each table, the hashes of its keys
 //! images/     for each resident table, a copy of its rows
 //! staging/    files on their way into RocksDB; emptied at every start
@@ -28,24 +29,39 @@ use ledgerline_support::folders::{create_durably, lock_patiently};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::appended::SavedPiles;
 use super::error::{Result, StateStoreError};
 use super::filter::SavedFilter;
 
 /// Covers the label and the way that rows lie in RocksDB.
 pub(super) const FORMAT: u32 = 3;
+/// What a label says instead if it names row files, which a binary that knows only the other would miss.
+const FORMAT_WITH_ROW_FILES: u32 = 4;
 
 const LOCK: &str = "lock";
 const LABEL: &str = "label";
 const NEXT_LABEL: &str = "label.next";
 const TABLES: &str = "tables";
+const ROW_FILES: &str = "rows";
 const FILTERS: &str = "filters";
 const IMAGES: &str = "images";
 const STAGING: &str = "staging";
 const SET_ASIDE: &str = "set-aside";
 /// Holds the problem that a running state store found, for the next start to act on.
 const DAMAGE: &str = "damage";
-const KNOWN_NAMES: [&str; 10] =
-    [LOCK, LABEL, NEXT_LABEL, TABLES, FILTERS, IMAGES, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
+const KNOWN_NAMES: [&str; 11] = [
+    LOCK,
+    LABEL,
+    NEXT_LABEL,
+    TABLES,
+    ROW_FILES,
+    FILTERS,
+    IMAGES,
+    STAGING,
+    SET_ASIDE,
+    DAMAGE,
+    "lost+found",
+];
 
 /// Whose tables a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +100,9 @@ pub(super) struct Mark {
     pub filters: Vec<SavedFilter>,
     /// The tables that RocksDB lacks. Whatever it has of them does not count.
     pub lacking: BTreeSet<u8>,
+    /// The row files that lie on top of RocksDB's rows.
+    #[serde(default, skip_serializing_if = "SavedPiles::is_empty")]
+    pub piles: SavedPiles,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,7 +169,7 @@ impl Folder {
         };
         let folder = Folder::lock(path, owner)?;
         folder.write_mark(None)?;
-        let removed = [TABLES, FILTERS, IMAGES, STAGING, SET_ASIDE]
+        let removed = [TABLES, ROW_FILES, FILTERS, IMAGES, STAGING, SET_ASIDE]
             .iter()
             .try_for_each(|it| remove(&path.join(it)));
         removed.and_then(|()| remove(path)).map_err(|it| folder.disk_error("delete the tables", it))
@@ -158,6 +177,10 @@ impl Folder {
 
     pub fn tables(&self) -> PathBuf {
         self.path.join(TABLES)
+    }
+
+    pub fn row_files(&self) -> PathBuf {
+        self.path.join(ROW_FILES)
     }
 
     pub fn filters(&self) -> PathBuf {
@@ -185,13 +208,13 @@ impl Folder {
         let failed = |error| self.disk_error("clear away unfinished files", error);
         remove(&self.staging()).and_then(|()| fs::create_dir(self.staging())).map_err(failed)?;
         if mark.is_none() {
-            [TABLES, FILTERS, IMAGES]
+            [TABLES, ROW_FILES, FILTERS, IMAGES]
                 .iter()
                 .try_for_each(|it| remove(&self.path.join(it)))
                 .map_err(failed)?;
             self.write_mark(None)?;
         }
-        [FILTERS, IMAGES]
+        [ROW_FILES, FILTERS, IMAGES]
             .iter()
             .try_for_each(|it| fs::create_dir_all(self.path.join(it)))
             .map_err(failed)?;
@@ -211,7 +234,13 @@ impl Folder {
         if with_checksum(json) != bytes {
             return Err(self.corrupt("their label fails its checksum"));
         }
-        let holds = match serde_json::from_slice::<Label>(json) {
+        let label = serde_json::from_slice::<Label>(json).map(|mut label| {
+            if label.owner.format == FORMAT_WITH_ROW_FILES {
+                label.owner.format = FORMAT;
+            }
+            label
+        });
+        let holds = match label {
             Ok(label) if label.owner == self.owner => return Ok(label.mark),
             Ok(label) => label.owner.unlike(&self.owner),
             Err(_) => "tables in a format that this binary cannot read".into(),
@@ -222,7 +251,11 @@ impl Folder {
     /// Replaces the label, durably.
     pub fn write_mark(&self, mark: Option<Mark>) -> Result<()> {
         let write = || {
-            let json = serde_json::to_vec(&Label { owner: self.owner.clone(), mark })?;
+            let mut owner = self.owner.clone();
+            if mark.as_ref().is_some_and(|mark| !mark.piles.is_empty()) {
+                owner.format = FORMAT_WITH_ROW_FILES;
+            }
+            let json = serde_json::to_vec(&Label { owner, mark })?;
             let mut file = File::create(self.path.join(NEXT_LABEL))?;
             file.write_all(&with_checksum(&json))?;
             file.sync_all()?;
@@ -238,7 +271,7 @@ impl Folder {
         let move_all = || {
             remove(&aside)?;
             fs::create_dir(&aside)?;
-            for name in [TABLES, LABEL, DAMAGE] {
+            for name in [TABLES, ROW_FILES, LABEL, DAMAGE] {
                 if self.path.join(name).exists() {
                     fs::rename(self.path.join(name), aside.join(name))?;
                 }

@@ -2,12 +2,14 @@
 //!
 //! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
 //! sorted files; what is newer than the last stored checkpoint is the engine's to hold. A table
-//! that fits in memory is handed to the engine whole, and leaves RocksDB. The folder is only
-//! a copy of the checkpoint store, and can be lost at any time.
+//! that fits in memory is handed to the engine whole, and leaves RocksDB. One that is mostly inserted
+//! into appends its changes to files of its own. The folder is only a copy of the checkpoint store,
+//! and can be lost at any time.
 
 #[macro_use]
 extern crate ledgerline_planted;
 
+mod appended;
 mod cache;
 mod database;
 mod error;
@@ -40,6 +42,9 @@ use ledgerline_security::resources::is_shortage;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+#[doc(hidden)]
+pub use self::appended::append_eagerly;
+use self::appended::{Appended, Floors};
 use self::database::Database;
 pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
@@ -69,6 +74,8 @@ pub struct StateStore {
     /// Moves tables into memory and out of it.
     mover: Worker,
     scanner: Worker,
+    /// Indexes, folds and deletes row files.
+    tender: Worker,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -110,7 +117,7 @@ impl StateStore {
             open_database(&folder, application.tables(), &expiry, database_bytes, resources.cores)
         };
         let mut set_aside = None;
-        let (database, mark) = match open() {
+        let (database, appended, mark) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
@@ -127,8 +134,8 @@ impl StateStore {
             if mark.is_some() { SavedFilter::default() } else { SavedFilter::of_empty_table() };
         saved.resize(names.len(), unknown);
         let filters = Filters::new(&folder.filters(), identity.ledger, &saved);
-        let tables =
-            Tables::new(folder, database, filters, expiry, slots, (cache_bytes, resources.cores));
+        let (stored, limits) = ((database, appended), (cache_bytes, resources.cores));
+        let tables = Tables::new(folder, stored, filters, expiry, slots, limits);
         let lacks = |it: &TableId| mark.as_ref().is_some_and(|mark| mark.lacking.contains(&it.0));
         tables.database.tables().filter(lacks).for_each(|table| tables.forget(table, true));
         let tables = Arc::new(tables);
@@ -138,6 +145,10 @@ impl StateStore {
             scanner: Worker::start("filter", {
                 let tables = tables.clone();
                 move |is_stopped| tables.renew_filters(is_stopped)
+            }),
+            tender: Worker::start("row-files", {
+                let tables = tables.clone();
+                move |is_stopped| tables.tend_row_files(is_stopped)
             }),
             tables,
             labelling: Mutex::new(()),
@@ -165,10 +176,15 @@ impl StateStore {
         }
     }
 
-    /// Builds the filters that are not in memory yet, which the first change would wait for. This blocks.
+    /// Builds the filters and indexes that are not in memory yet, which the first change or fetch would
+    /// wait for. This blocks.
     pub fn load_filters(&self) {
         if self.epoch().is_some() {
-            self.tables.fit_filters();
+            std::thread::scope(|scope| {
+                // The first fetch meets its error again.
+                scope.spawn(|| self.tables.load_runs());
+                self.tables.fit_filters();
+            });
         }
     }
 
@@ -183,8 +199,8 @@ impl StateStore {
 
     /// What the resident tables, the cache and the filters take.
     pub fn cache_bytes(&self) -> u64 {
-        let Tables { residents, cache, database, filters, .. } = &*self.tables;
-        residents.bytes() as u64
+        let Tables { residents, cache, database, appended, filters, .. } = &*self.tables;
+        (residents.bytes() + appended.memory_bytes()) as u64
             + filters.all_memory_bytes()
             + database.tables().map(|it| cache.used_bytes(it) as u64).sum::<u64>()
     }
@@ -232,7 +248,8 @@ impl StateStore {
     }
 
     /// Gives `each` the rows of one slot in key order, if RocksDB holds their table now, and says
-    /// whether it does. Each is at least as new as the stored checkpoint.
+    /// whether it does. Each is at least as new as the stored checkpoint. Row files are folded first,
+    /// which can take minutes.
     pub fn scan_slot<E: From<StateStoreError>>(
         &self,
         table: TableId,
@@ -240,6 +257,9 @@ impl StateStore {
         mut each: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<bool, E> {
         let Tables { residents, database, folder, .. } = &*self.tables;
+        if !self.tables.fold_all(table)? {
+            return Ok(false);
+        }
         // The cursor is a snapshot, which later moves do not affect.
         let unmoved = residents.of(table).moving.write();
         if !residents.of(table).is_stored() {
@@ -268,9 +288,10 @@ impl StateStore {
         })
     }
 
-    /// Blocks until no table moves and no filter is being built. Fetches need not wait for this.
+    /// Blocks until no table moves, no filter is being built and no row file needs work. Fetches need
+    /// not wait for this.
     pub fn wait_until_warm(&self) {
-        while self.mover.is_busy() || self.scanner.is_busy() {
+        while self.mover.is_busy() || self.scanner.is_busy() || self.tender.is_busy() {
             std::thread::sleep(WARMING_POLL);
         }
     }
@@ -286,16 +307,21 @@ impl StateStore {
 
     /// Describes the state store.
     pub fn report(&self) -> StateStoreReport {
-        let Tables { residents, cache, database, filters, fetched_keys, missed_keys, .. } =
-            &*self.tables;
+        let Tables { residents, cache, database, appended, filters, .. } = &*self.tables;
         let describe = |(table, name): (TableId, &String)| {
-            let status = *residents.of(table).status.lock();
+            let (status, pile) = (*residents.of(table).status.lock(), appended.of(table));
             TableReport {
                 name: name.clone(),
-                disk_bytes: database.disk_bytes(table) + status.image_bytes,
+                disk_bytes: database.disk_bytes(table)
+                    + database.index_bytes(table)
+                    + pile.disk_bytes()
+                    + status.image_bytes,
                 sorted_files: database.files(table),
+                row_files: pile.files() as u64,
                 image_bytes: status.image_bytes,
-                cache_bytes: (cache.used_bytes(table) + residents.of(table).bytes()) as u64,
+                cache_bytes: (cache.used_bytes(table)
+                    + residents.of(table).bytes()
+                    + pile.memory_bytes()) as u64,
                 filter_bytes: filters.memory_bytes(table),
                 mostly_inserted: filters.is_mostly_inserted(table),
                 whole: residents.of(table).is_whole(),
@@ -305,8 +331,8 @@ impl StateStore {
         StateStoreReport {
             epoch: self.epoch(),
             warming: self.mover.is_busy() || self.scanner.is_busy(),
-            fetched_keys: fetched_keys.load(Relaxed),
-            missed_keys: missed_keys.load(Relaxed),
+            fetched_keys: self.tables.fetched_keys.load(Relaxed),
+            missed_keys: self.tables.missed_keys.load(Relaxed),
             tables: database.tables().zip(&self.names).map(describe).collect(),
         }
     }
@@ -318,12 +344,14 @@ fn open_database(
     expiry: &Expiry,
     cache_bytes: usize,
     cores: usize,
-) -> Result<(Database, Option<Mark>)> {
+) -> Result<(Database, Appended, Option<Mark>)> {
     let mark = folder.recover()?;
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
     }
-    let opened = Database::open(folder, tables, expiry, mark.as_ref(), cache_bytes, cores);
+    let floors = Arc::<Floors>::default();
+    let opened =
+        Database::open(folder, tables, (expiry, &floors), mark.as_ref(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
@@ -335,7 +363,8 @@ fn open_database(
     if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {
         return Err(folder.corrupt("they are older than their label"));
     }
-    Ok((database, mark))
+    let piles = mark.as_ref().map(|mark| mark.piles.clone()).unwrap_or_default();
+    Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark))
 }
 
 /// A report on a state store, for `status` and metrics.
@@ -347,7 +376,7 @@ pub struct StateStoreReport {
     pub warming: bool,
     /// How many keys were fetched since the state store was opened.
     pub fetched_keys: u64,
-    /// How many of them the cache could not answer.
+    /// How many of them RocksDB had to be asked for.
     pub missed_keys: u64,
     /// Every table, in order.
     pub tables: Vec<TableReport>,
@@ -364,11 +393,14 @@ pub struct TableReport {
     pub image_bytes: u64,
     /// How many files RocksDB has of it.
     pub sorted_files: u64,
-    /// The memory of its resident or cached rows.
+    /// How many files its changes have been appended to, as it is mostly inserted into.
+    #[serde(default)]
+    pub row_files: u64,
+    /// The memory of its resident or cached rows, and of the index of its newest row files.
     pub cache_bytes: u64,
     /// The memory of the filter that tells which keys it lacks.
     pub filter_bytes: u64,
-    /// Whether it mostly gets new rows. Only the newest are cached, and its files are seldom compacted.
+    /// Whether it mostly gets new rows. Its files are then seldom rewritten.
     pub mostly_inserted: bool,
     /// Whether all its rows are in memory.
     pub whole: bool,

@@ -59,6 +59,12 @@ impl<'a> SortedFile<'a> {
         self.count(key.len() + value.map_or(0, <[u8]>::len))
     }
 
+    /// Adds the next operand in key order.
+    pub fn merge(&mut self, key: &[u8], operand: &[u8]) -> io::Result<()> {
+        self.writer.merge(key, operand).map_err(io::Error::other)?;
+        self.count(key.len() + operand.len())
+    }
+
     /// Deletes every row from the first key up to the second.
     pub fn delete_range(&mut self, [start, end]: [&[u8]; 2]) -> io::Result<()> {
         self.writer.delete_range(start, end).map_err(io::Error::other)

@@ -1,6 +1,6 @@
 //! RocksDB and the cache together, and the rule that keeps them in step.
 //!
-//! A change goes into RocksDB first and into the cache second, where it moves its slot's version.
+//! A change goes into RocksDB or a row file first and into the cache second, where it moves its slot's version.
 //! Whoever copies from RocksDB notes that version before reading, and gives up if it has moved. So
 //! a stale copy is either refused, or overwritten by the change that made it stale.
 
@@ -11,6 +11,7 @@ use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
 use parking_lot::Mutex;
 
+use super::appended::{Age, Appended, Sought};
 use super::cache::{Cache, Lookup, Miss, Size};
 use super::database::Database;
 use super::error::Result;
@@ -23,6 +24,9 @@ use super::resident::Residents;
 const ROWS_PER_PROBE: i64 = 2;
 /// So many probes take a second or two. Less work is not worth a change of mind.
 const WEIGHED_PROBES: i64 = 1_500_000;
+
+/// A lookup in the index of row files costs about as much more as so many probes.
+const PROBES_PER_INDEX_READ: i64 = 10;
 
 /// A table up to this size is cached, however few of its lookups find a row.
 const SMALL_TABLE_BYTES: usize = 1 << 20;
@@ -39,6 +43,7 @@ pub(super) struct Tables {
     pub residents: Residents,
     pub cache: Cache,
     pub database: Database,
+    pub appended: Appended,
     pub filters: Filters,
     pub cores: usize,
     /// After the database, so that the lock outlasts it.
@@ -46,17 +51,34 @@ pub(super) struct Tables {
     pub expiry: Expiry,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
-    /// For each table, how much more its lookups have cost of late than compacting it early would
-    /// have, as a number of sorted runs that were asked in vain.
-    excess_probes: Box<[AtomicI64]>,
+    /// For each table, what compacting it late costs its lookups.
+    lateness: Box<[Excess]>,
+    /// For each table, what appending to it costs them, or would.
+    indirection: Box<[Excess]>,
     /// Two threads that shared the memory at once could each hand out the same bytes.
     rebalancing: Mutex<()>,
+}
+
+/// How much more a table's lookups have cost of late than its changes have saved, as a number of sorted
+/// runs that were asked in vain.
+#[derive(Default)]
+struct Excess(AtomicI64);
+
+impl Excess {
+    fn add(&self, probes: i64) {
+        let add = |excess: i64| (excess + probes).clamp(-2 * WEIGHED_PROBES, 2 * WEIGHED_PROBES);
+        _ = self.0.fetch_update(Relaxed, Relaxed, |excess| Some(add(excess)));
+    }
+
+    fn is_high(&self) -> bool {
+        self.0.load(Relaxed) > WEIGHED_PROBES
+    }
 }
 
 impl Tables {
     pub fn new(
         folder: Folder,
-        database: Database,
+        (database, appended): (Database, Appended),
         filters: Filters,
         expiry: Expiry,
         slots: Range<u16>,
@@ -74,9 +96,11 @@ impl Tables {
             cache: Cache::new(tables, slots.clone(), cache_bytes),
             filters,
             cores,
-            excess_probes: database.tables().map(|_| AtomicI64::new(0)).collect(),
+            lateness: database.tables().map(|_| Excess::default()).collect(),
+            indirection: database.tables().map(|_| Excess::default()).collect(),
             slots,
             database,
+            appended,
             folder,
             expiry,
             fetched_keys: AtomicU64::new(0),
@@ -130,7 +154,6 @@ impl Tables {
             index += 1;
         });
         self.fetched_keys.fetch_add(keys.len() as u64, Relaxed);
-        self.missed_keys.fetch_add(misses.len() as u64, Relaxed);
         misses.sort_unstable_by_key(|&(table, ..)| table);
         for misses in misses.chunk_by(|left, right| left.0 == right.0) {
             self.read_missed(keys, misses, &mut rows)?;
@@ -155,36 +178,75 @@ impl Tables {
                 break;
             }
             let table = misses[0].0;
-            let (values, probes) = self.database.get(table, misses.iter().map(|miss| keys[miss.1]));
-            self.excess_probes[usize::from(table.0)].fetch_add(probes as i64, Relaxed);
-            for (&(_, index, miss), value) in misses.iter().zip(values) {
-                let value = value.map_err(|error| self.folder.tables_error("read a row", error))?;
-                if let Some(value) = value {
-                    rows.set(index, &value);
-                    self.cache.fill(miss, keys[index], &value);
+            let seek = |(number, &(_, index, _)): (usize, &(_, usize, _))| Sought {
+                number,
+                key: keys[index],
+                hash: self.filters.blooms.hash(keys[index]),
+            };
+            let (mut sought, mut far) = (Vec::from_iter(misses.iter().enumerate().map(seek)), 0);
+            let mut found = |Sought { number, key, .. }: Sought, value: Option<&[u8]>, age| {
+                let (_, index, miss) = misses[number];
+                value.into_iter().for_each(|value| rows.set(index, value));
+                if age == Age::Old {
+                    value.into_iter().for_each(|value| self.cache.fill(miss, key, value));
+                    far += 1;
+                }
+            };
+            self.find_appended(table, &mut sought, &mut found)?;
+            if !sought.is_empty() {
+                let (values, probes) = self.database.get(table, sought.iter().map(|it| it.key));
+                self.lateness[usize::from(table.0)].add(probes as i64);
+                for (sought, value) in sought.into_iter().zip(values) {
+                    let value = value.map_err(|it| self.folder.tables_error("read a row", it))?;
+                    found(sought, value.as_deref(), Age::Old);
                 }
             }
+            self.missed_keys.fetch_add(far as u64, Relaxed);
+            self.indirection[usize::from(table.0)].add(far * PROBES_PER_INDEX_READ);
         }
         Ok(())
     }
 
-    /// Leaves a table that is mostly inserted into uncompacted, unless its readers have lost more by
-    /// that than compacting its last so many changed rows would have cost.
-    pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
-        let earn = |probes: i64| {
-            let probes = probes - changed_rows as i64 / ROWS_PER_PROBE;
-            probes.clamp(-2 * WEIGHED_PROBES, 2 * WEIGHED_PROBES)
-        };
-        let excess = &self.excess_probes[usize::from(table.0)];
-        let (Ok(before) | Err(before)) = excess.fetch_update(Relaxed, Relaxed, |it| Some(earn(it)));
-        let is_much_read = earn(before) > WEIGHED_PROBES;
-        // Only compaction drops expired rows. A scan must seek in every sorted run, whatever the filter says.
-        let may_wait = self.filters.is_mostly_inserted(table)
-            && !self.expiry.goes_by_time(table)
-            && !self.database.is_ordered(table);
-        if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
+    /// Notes that so many rows of a table have changed. What that has saved is set against what its
+    /// readers have lost.
+    pub fn weigh_changes(&self, table: TableId, changed_rows: u64) {
+        for excess in [&self.lateness, &self.indirection] {
+            excess[usize::from(table.0)].add(-(changed_rows as i64) / ROWS_PER_PROBE);
+        }
+    }
+
+    /// Only compaction drops expired rows. A scan must seek in every sorted run, whatever the filter says.
+    pub fn is_scanned_or_expiring(&self, table: TableId) -> bool {
+        self.expiry.goes_by_time(table) || self.database.is_ordered(table)
+    }
+
+    fn may_stay_unmerged(&self, table: TableId) -> bool {
+        self.filters.is_mostly_inserted(table)
+            && !self.is_scanned_or_expiring(table)
+            && !self.appended.of(table).was_wasteful()
+    }
+
+    /// Leaves a table that is mostly inserted into uncompacted, unless it is much read.
+    pub fn weigh_compaction(&self, table: TableId) {
+        let is_late =
+            self.may_stay_unmerged(table) && !self.lateness[usize::from(table.0)].is_high();
+        if let Err(error) = self.database.compact_late(table, is_late) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }
+    }
+
+    /// Whether a table is better off with row files. Without a good filter, new keys would all be
+    /// looked up in their index.
+    pub fn suits_appending(&self, table: TableId) -> bool {
+        self.may_stay_unmerged(table)
+            && self.is_only_filtered(table)
+            && self.filters.is_sharp(table).unwrap_or(self.appended.of(table).is_on())
+            && !self.indirection[usize::from(table.0)].is_high()
+    }
+
+    /// What a table would take in the cache if none of its stored rows replaced another.
+    pub fn size(&self, table: TableId) -> Size {
+        self.database.size(table).plus(self.appended.of(table).size())
     }
 
     /// Brings the filters to their sizes. They may take half of the memory. This blocks.
@@ -194,22 +256,26 @@ impl Tables {
 
     /// What resident tables and the cache may take at the moment.
     pub fn memory_for_rows(&self) -> usize {
-        self.cache.share_bytes().saturating_sub(self.filters.all_memory_bytes() as usize)
+        let taken_bytes = self.filters.all_memory_bytes() as usize + self.appended.memory_bytes();
+        self.cache.share_bytes().saturating_sub(taken_bytes)
     }
 
     /// Whether so few of a table's lookups find a row that only its newest are worth any memory.
     pub fn is_only_filtered(&self, table: TableId) -> bool {
-        self.filters.is_mostly_inserted(table)
-            && self.database.size(table).record_bytes > SMALL_TABLE_BYTES
+        self.filters.is_mostly_inserted(table) && self.size(table).record_bytes > SMALL_TABLE_BYTES
     }
 
     /// Shares the memory anew. The cache gets what the resident tables leave.
     pub fn rebalance(&self) {
+        self.trim_runs();
         let (_alone, memory_bytes) = (self.rebalancing.lock(), self.memory_for_rows());
         self.residents.shed(memory_bytes);
-        let demand = |table| match self.database.size(table) {
+        let demand = |table| match self.size(table) {
             size if self.residents.of(table).is_whole() => (size, 0),
-            size if self.is_only_filtered(table) => (size, MOST_RECENT_BYTES.min(memory_bytes / 8)),
+            size if self.is_only_filtered(table) => {
+                let recent_bytes = MOST_RECENT_BYTES.min(memory_bytes / 8);
+                (size, recent_bytes.saturating_sub(self.appended.of(table).memory_bytes()))
+            }
             size => (size, usize::MAX),
         };
         let demands: Vec<_> = self.database.tables().map(demand).collect();
@@ -218,7 +284,7 @@ impl Tables {
         // RocksDB would fill any further room with blocks that were read once.
         let block_bytes =
             |(table, (size, _)): (TableId, (Size, usize))| match self.is_only_filtered(table) {
-                true => size.rows * INDEX_BITS_PER_ROW / 8,
+                true => self.database.size(table).rows * INDEX_BITS_PER_ROW / 8,
                 false => size.record_bytes,
             };
         self.database.size_cache(self.database.tables().zip(demands).map(block_bytes).sum());

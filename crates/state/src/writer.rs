@@ -16,10 +16,12 @@ use std::sync::atomic::AtomicBool;
 use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
 use ledgerline_checkpoints::{Lineage, Stamp, put_row, rows_in};
 use ledgerline_protocol::Epoch;
+use ledgerline_protocol::saved::Row;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
 
 use super::StateStore;
+use super::appended::Replacing;
 use super::database::Family;
 use super::error::{Result, StateStoreError};
 use super::files::{Files, staging_path};
@@ -90,6 +92,32 @@ impl Writer {
         Ok(is_left_to_engine)
     }
 
+    /// Whether [`Writer::append`] is worth a try.
+    pub fn may_append(&self, table: TableId) -> bool {
+        self.store.tables.appended.of(table).is_on()
+    }
+
+    /// Applies changes to one table in any order, of which a key's last counts, if that table is
+    /// mostly inserted into. Otherwise it reads none and returns false, and they must go to
+    /// [`Writer::change`]. After an error some of the first may have been applied.
+    pub fn append<'a>(&self, table: TableId, rows: impl Iterator<Item = Row<'a>>) -> Result<bool> {
+        let _unmoved = self.store.tables.residents.of(table).moving.read();
+        self.append_unmoved(table, rows)
+    }
+
+    fn append_unmoved<'a>(
+        &self,
+        table: TableId,
+        rows: impl Iterator<Item = Row<'a>>,
+    ) -> Result<bool> {
+        let (tables, _turn) = (&self.store.tables, self.turn()?);
+        let has_appended = tables.append(table, rows)?;
+        if has_appended {
+            tables.fit_filters();
+        }
+        Ok(has_appended)
+    }
+
     /// Applies changes to one table, given in key order, and keeps the cache warm. `rows` is called
     /// several times. `None` deletes a row.
     pub fn change<'a, I>(&self, table: TableId, rows: impl Fn() -> I) -> Result<()>
@@ -129,6 +157,9 @@ impl Writer {
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
         let tables = &self.store.tables;
+        if self.may_append(table) && self.append_unmoved(table, rows())? {
+            return Ok(());
+        }
         let mut files = Files::new(tables, table);
         rows().try_for_each(|(key, value)| files.push(key, value))?;
         files.finish()?;
@@ -136,7 +167,8 @@ impl Writer {
         files.ingest()?;
         tables.residents.follow(tables.residents.of(table), rows(), tables.memory_for_rows());
         tables.cache.change(rows());
-        tables.weigh_compaction(table, count as u64);
+        tables.weigh_changes(table, count as u64);
+        tables.weigh_compaction(table);
         tables.fit_filters();
         Ok(())
     }
@@ -165,12 +197,25 @@ impl Writer {
                 break (unmoved, self.turn()?);
             }
         };
-        let files = resident.is_stored().then(|| Files::new(tables, table));
+        let pile = tables.appended.of(table);
+        let replacing = replace.then(|| pile.begin_replacing());
+        // Row files would hide sorted ones.
+        let is_sorted = replace || pile.files() == 0 || planted!("a-load-goes-under-row-files");
+        let files = (resident.is_stored() && is_sorted).then(|| Files::new(tables, table));
         let replaced = (replace && files.is_some()).then(|| tables.database.scan(table, &slots));
         if replace && files.is_none() {
             resident.clear(slots.clone());
         }
-        Ok(Load { writer: self, files, chunk: Vec::new(), slot: 0, table, slots, replaced })
+        Ok(Load {
+            writer: self,
+            files,
+            chunk: Vec::new(),
+            slot: 0,
+            table,
+            slots,
+            replaced,
+            replacing,
+        })
     }
 
     /// Forgets each table that came back from a replica with rows from after `checkpoint`, and says
@@ -249,20 +294,31 @@ impl Writer {
                 lacking.remove(&table.0);
             }
         }
-        let sequence = match old.filter(|old| old.epoch == epoch && old.lacking == lacking) {
+        // The barrier vouches for what has been indexed and folded, so it must come after this.
+        let piles =
+            tables.appended.save(old.as_ref().map(|old| old.piles.clone()).unwrap_or_default());
+        let is_same =
+            |old: &Mark| (old.epoch, &old.lacking, &old.piles) == (epoch, &lacking, &piles);
+        let sequence = match old.filter(is_same) {
             Some(old) => old.sequence,
             None => self.ingest_barrier()?,
         };
         let (newest, turn) = (self.store.newest(), self.turn()?);
         let filters = tables.filters.save();
-        self.edit_mark(|_| Some(Mark { epoch, sequence, newest, filters, lacking }))?;
+        let mark = Mark { epoch, sequence, newest, filters, lacking, piles: piles.clone() };
+        self.edit_mark(|_| Some(mark))?;
+        tables.appended.handle_label(&piles);
         tables.residents.handle_commit();
         drop(turn);
         tables.fit_filters();
-        tables.database.tables().for_each(|table| tables.weigh_compaction(table, 0));
+        for table in tables.database.tables() {
+            tables.review_appending(table);
+            tables.weigh_compaction(table);
+        }
         tables.rebalance();
         self.store.scanner.wake();
         self.store.mover.wake();
+        self.store.tender.wake();
         Ok(())
     }
 
@@ -274,7 +330,7 @@ impl Writer {
         let _turn = self.turn()?;
         let Tables { database, folder, .. } = &*self.store.tables;
         let write = |path: &Path| {
-            let mut file = SortedFile::create(path, &database.file_options)?;
+            let mut file = SortedFile::create(path, database.file_options(Family::Barrier))?;
             file.push(b"seal", Some(b""))?;
             file.finish()
         };
@@ -323,7 +379,7 @@ impl Writer {
 /// A change to some slots of one table, which is complete at [`Load::finish`].
 pub struct Load<'a> {
     writer: &'a Writer,
-    /// `None` if RocksDB lacks the table. Rows then go through `chunk`, whose last is in `slot`.
+    /// `None` if RocksDB lacks the table, or row files lie on it. Rows then go through `chunk`, whose last is in `slot`.
     files: Option<Files<'a>>,
     chunk: Vec<u8>,
     slot: u16,
@@ -332,6 +388,7 @@ pub struct Load<'a> {
     /// The old rows that the new ones have yet to pass. They are deleted one by one, because
     /// lookups that raced with an ingested range deletion missed the rows that came with it.
     replaced: Option<DBRawIterator<'a>>,
+    replacing: Option<Replacing<'a>>,
 }
 
 impl Load<'_> {
@@ -362,6 +419,9 @@ impl Load<'_> {
         let resident = tables.residents.of(self.table);
         let (_unmoved, _turn) = (resident.moving.read(), self.writer.turn()?);
         let ingested = files.ingest();
+        if let Some(replacing) = self.replacing.filter(|_| ingested.is_ok()) {
+            replacing.finish(&self.slots, &tables.slots);
+        }
         resident.clear(self.slots.clone());
         tables.cache.forget(self.table, self.slots);
         ingested

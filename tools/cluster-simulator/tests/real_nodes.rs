@@ -50,6 +50,8 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "requests throttled",
         "result batches repeated",
         "results recalled",
+        "row files folded",
+        "row files indexed",
         "rows expired",
         "source batches lost",
         "state stores reopened",

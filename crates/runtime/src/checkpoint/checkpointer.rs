@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::appending::Appending;
 use super::compaction::{self, Retire, Turns};
 use super::failure::{Failure, persist};
 use super::outage::Outage;
@@ -374,8 +375,9 @@ impl Uploader {
         let prepare = move || {
             let mut whole = SortedPart::new(&part);
             let unstored = whole.delta.clone();
-            let stored = unstored.tables().filter(|&table| !writer.is_left_to_engine(table));
-            unstored.sort(&Vec::from_iter(stored), threads);
+            let is_sorted =
+                |&table: &_| !writer.is_left_to_engine(table) && !writer.may_append(table);
+            unstored.sort(&Vec::from_iter(unstored.tables().filter(is_sorted)), threads);
             if flushed.iter().any(|delta| !delta.is_empty() || delta.write_sum() != 0) {
                 let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
                 whole.delta = Arc::new(Delta::merged(all, &part.rows.spill));
@@ -507,15 +509,18 @@ async fn ingest_all(
 /// Puts rows into the state store, which are from the checkpoint that `stamp` names.
 async fn store(writer: &Writer, delta: &Arc<Delta>, stamp: Stamp) -> Result<(), Failure> {
     let threads = (writer.store().resources().cores / 4).max(1);
+    let appending = Arc::new(Appending::default());
     let divide = || {
-        let (writer, delta) = (writer.clone(), delta.clone());
+        let (writer, delta, appending) = (writer.clone(), delta.clone(), appending.clone());
         background::run("ingest", move || {
             writer.begin(stamp)?;
             let mut all = Vec::new();
             for table in delta.tables() {
-                if !writer.is_left_to_engine(table)
-                    || !writer.note_changes(table, delta.changed_rows(table))?
-                {
+                let is_done = match writer.is_left_to_engine(table) {
+                    true => writer.note_changes(table, delta.changed_rows(table))?,
+                    false => appending.append(&writer, (&delta, table), threads)?,
+                };
+                if !is_done {
                     let shares =
                         delta.shares_of(table, threads.min(MOST_SHARES), LEAST_SHARE_BYTES);
                     all.extend(shares.into_iter().map(|pieces| (table, pieces)));

@@ -11,6 +11,7 @@
 //! meanwhile keeps the rows. In a long outage parts are set aside on disk, and new events are held
 //! back only when that is full too.
 
+mod appending;
 mod checkpointer;
 mod compaction;
 mod failure;

@@ -3,6 +3,10 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use ledgerline_engine::prefetch;
+
+/// A key's block is asked for so many keys ahead.
+pub(super) const PREFETCHED_KEYS: usize = 32;
 /// The size of what is kept of a key's hash.
 pub(super) const FINGERPRINT_BYTES: usize = 5;
 /// So many blocks go to a file, or come from one, at a time.
@@ -48,22 +52,28 @@ impl Bloom {
         })
     }
 
-    /// Returns how many of the keys were new. Only one thread may insert at a time.
-    pub fn insert_all(&self, fingerprints: &[u64]) -> u64 {
-        let mut new = 0;
-        for fingerprints in fingerprints.chunks(super::TOUCHED_TOGETHER) {
-            std::hint::black_box(fingerprints.iter().fold(0, |all, &it| all ^ self.touch(it)));
-            for &fingerprint in fingerprints {
-                let mut unset = 0;
-                for (word, bits) in self.block(fingerprint).iter().zip(bits_of(fingerprint)) {
-                    let old = word.load(Relaxed);
-                    unset |= bits & !old;
-                    word.store(old | bits, Relaxed);
-                }
-                new += u64::from(unset != 0);
+    /// Only one thread may insert at a time.
+    pub fn insert_all(&self, fingerprints: &[u64]) {
+        self.insert_new(fingerprints, |_| {});
+    }
+
+    /// As [`Bloom::insert_all`], and gives `known` the index of each key that it may have held.
+    pub fn insert_new(&self, fingerprints: &[u64], mut known: impl FnMut(usize)) {
+        fingerprints.iter().take(PREFETCHED_KEYS).for_each(|&ahead| self.prefetch(ahead));
+        for (index, &fingerprint) in fingerprints.iter().enumerate() {
+            if let Some(&ahead) = fingerprints.get(index + PREFETCHED_KEYS) {
+                self.prefetch(ahead);
+            }
+            let mut unset = 0;
+            for (word, bits) in self.block(fingerprint).iter().zip(bits_of(fingerprint)) {
+                let old = word.load(Relaxed);
+                unset |= bits & !old;
+                word.store(old | bits, Relaxed);
+            }
+            if unset == 0 {
+                known(index);
             }
         }
-        new
     }
 
     #[inline]
@@ -72,16 +82,20 @@ impl Bloom {
         words.fold(0, |unset, (word, bits)| unset | (bits & !word.load(Relaxed))) == 0
     }
 
-    /// Loads a key's block, so that it is in the CPU's cache later.
+    /// Begins to load a key's block.
     #[inline]
-    pub fn touch(&self, fingerprint: u64) -> u64 {
-        self.block(fingerprint)[0].load(Relaxed)
+    pub fn prefetch(&self, fingerprint: u64) {
+        prefetch(&self.blocks, self.index_of(fingerprint));
     }
 
     #[inline]
     fn block(&self, fingerprint: u64) -> &[AtomicU64; 8] {
-        let scaled = u128::from(fingerprint) * self.blocks.len() as u128;
-        &self.blocks[(scaled >> (8 * FINGERPRINT_BYTES)) as usize].0
+        &self.blocks[self.index_of(fingerprint)].0
+    }
+
+    #[inline]
+    fn index_of(&self, fingerprint: u64) -> usize {
+        ((u128::from(fingerprint) * self.blocks.len() as u128) >> (8 * FINGERPRINT_BYTES)) as usize
     }
 }
 

@@ -88,7 +88,7 @@ impl Log {
         let built = Built::open(&path).ok().filter(|built| fits(built.bits));
         let resumed = built.and_then(|built| {
             let (from, bloom) = (built.extent, built.read(section).ok()?);
-            self.read(section, from, |later| _ = bloom.insert_all(later)).ok().map(|()| bloom)
+            self.read(section, from, |later| bloom.insert_all(later)).ok().map(|()| bloom)
         });
         if resumed.is_none() {
             let _ = std::fs::remove_file(path);

@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::bloom::{Bloom, FINGERPRINT_BYTES};
+use self::bloom::{Bloom, FINGERPRINT_BYTES, PREFETCHED_KEYS};
 use self::built::Built;
 use self::log::{Extent, Log};
 
@@ -37,12 +37,12 @@ const NEW_BITS_PER_KEY: Range<u64> = 25..32;
 const FULL_BITS_PER_KEY: u64 = 19;
 /// Below this, so many get through that the memory is better spent on rows.
 const LEAST_BITS_PER_KEY: u64 = 6;
+/// Below this, more than one absent key in a hundred gets through.
+const SHARP_BITS_PER_KEY: u64 = 10;
 /// A section has room for at least so many keys.
 const LEAST_KEYS: u64 = 64;
-/// So many lookups advance in step, so that their waits for memory overlap.
-const TOUCHED_TOGETHER: usize = 32;
 /// A writer passes its keys on once it has so many.
-const KEYS_AT_ONCE: usize = u16::MAX as usize;
+pub(super) const KEYS_AT_ONCE: usize = u16::MAX as usize;
 /// A log is made anew once it has this many times the keys of its table, and is not tiny.
 const MOST_LOG_GROWTH: u64 = 3;
 const LEAST_RENEWED_BYTES: u64 = 64 << 10;
@@ -83,16 +83,18 @@ impl Blooms {
     /// Says for each key whether RocksDB surely has no row under it.
     pub fn rule_out(&self, keys: &[&[u8]]) -> Vec<bool> {
         let (sections, mut answers) = (self.current(), Vec::with_capacity(keys.len()));
-        let mut places = Vec::with_capacity(TOUCHED_TOGETHER);
-        for keys in keys.chunks(TOUCHED_TOGETHER) {
-            places.extend(keys.iter().map(|key| {
-                let (section, fingerprint) = self.hash(key);
-                Some((sections[place_of(table_of(key), section)].as_deref()?, fingerprint))
-            }));
-            let touched = places.iter().flatten().map(|(bloom, it)| bloom.touch(*it));
-            std::hint::black_box(touched.fold(0, |all, word| all ^ word));
-            let lacks = |(bloom, fingerprint): (&Bloom, u64)| !bloom.may_hold(fingerprint);
-            answers.extend(places.drain(..).map(|place| place.is_some_and(lacks)));
+        let mut places = [None; PREFETCHED_KEYS];
+        for index in 0..keys.len() + PREFETCHED_KEYS {
+            let place: &mut Option<(&Bloom, u64)> = &mut places[index % PREFETCHED_KEYS];
+            if index >= PREFETCHED_KEYS {
+                answers.push(place.is_some_and(|(bloom, it)| !bloom.may_hold(it)));
+            }
+            *place = keys.get(index).and_then(|key| {
+                let (section, fingerprint) = split(self.hash(key));
+                let bloom = sections[place_of(table_of(key), section)].as_deref()?;
+                bloom.prefetch(fingerprint);
+                Some((bloom, fingerprint))
+            });
         }
         self.count(keys.iter().zip(&answers).filter(|it| *it.1).map(|(&key, _)| (key, false)));
         answers
@@ -110,11 +112,10 @@ impl Blooms {
         }
     }
 
-    /// A key's section and fingerprint.
+    /// The index of row files goes by this hash too.
     #[inline]
-    fn hash(&self, key: &[u8]) -> (usize, u64) {
-        let hash = xxh3_64_with_seed(key, self.seed);
-        (hash as usize % SECTIONS, hash >> (64 - 8 * FINGERPRINT_BYTES))
+    pub fn hash(&self, key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, self.seed)
     }
 
     fn current(&self) -> Arc<Vec<Option<Arc<Bloom>>>> {
@@ -132,6 +133,12 @@ impl Blooms {
         let _freed_after_the_lock = std::mem::replace(place, bloom.map(Arc::new));
         drop(sections);
     }
+}
+
+/// A hash's section and fingerprint.
+#[inline]
+fn split(hash: u64) -> (usize, u64) {
+    (hash as usize % SECTIONS, hash >> (64 - 8 * FINGERPRINT_BYTES))
 }
 
 fn place_of(table: TableId, section: usize) -> usize {
@@ -217,6 +224,14 @@ impl Filters {
 
     pub fn all_memory_bytes(&self) -> u64 {
         self.all().map(|(table, _)| self.memory_bytes(table)).sum()
+    }
+
+    /// Whether a table's filter has the memory to rule out nearly every absent key. It is `None` while
+    /// the filter is yet to be rebuilt.
+    pub fn is_sharp(&self, table: TableId) -> Option<bool> {
+        let saving = self.of(table).saving.read();
+        let is_sharp = self.memory_bytes(table) * 8 > saving.keys * SHARP_BITS_PER_KEY;
+        matches!(saving.state, State::Complete | State::Off).then_some(is_sharp)
     }
 
     pub fn is_mostly_inserted(&self, table: TableId) -> bool {
@@ -317,9 +332,9 @@ impl Filters {
                 return Ok(());
             }
             let bloom = Bloom::with_bits(bits);
-            let read = saving.log.read(section, Extent::default(), |fingerprints| {
-                _ = bloom.insert_all(fingerprints)
-            });
+            let read = saving
+                .log
+                .read(section, Extent::default(), |fingerprints| bloom.insert_all(fingerprints));
             if !planted!("a-damaged-filter-is-trusted") {
                 read?;
             }
@@ -411,7 +426,7 @@ impl Adder<'_> {
         if !is_written {
             return self.deletions += 1;
         }
-        let (section, fingerprint) = self.filters.blooms.hash(key);
+        let (section, fingerprint) = split(self.filters.blooms.hash(key));
         self.sections[section].push(fingerprint);
         self.keys += 1;
         if self.keys == KEYS_AT_ONCE {
@@ -419,8 +434,26 @@ impl Adder<'_> {
         }
     }
 
+    /// Adds at most [`KEYS_AT_ONCE`] written rows' keys, and flushes. `known` gets the index of each
+    /// that may have had a row before, and whether that is likely.
+    pub fn add_hashes(&mut self, hashes: &[u64], mut known: impl FnMut(usize, bool)) {
+        assert!(self.keys == 0 && hashes.len() <= KEYS_AT_ONCE);
+        let mut indexes = [(); SECTIONS].map(|()| Vec::with_capacity(hashes.len() / 12));
+        for (index, &hash) in hashes.iter().enumerate() {
+            let (section, fingerprint) = split(hash);
+            self.sections[section].push(fingerprint);
+            indexes[section].push(index as u16);
+        }
+        self.keys = hashes.len();
+        self.flush_telling(|section, at, is_likely| known(indexes[section][at].into(), is_likely));
+    }
+
     /// Until this is called, the last keys are in no filter.
     pub fn flush(&mut self) {
+        self.flush_telling(|_, _, _| {});
+    }
+
+    fn flush_telling(&mut self, mut known: impl FnMut(usize, usize, bool)) {
         let (filter, table) = (self.filters.of(self.table), self.table);
         let mut saving = filter.saving.write();
         let has_keys = self.keys > 0 && !(planted!("a-filter-forgets-a-key") && self.keys == 1);
@@ -430,11 +463,18 @@ impl Adder<'_> {
         for (section, fingerprints) in self.sections.iter_mut().enumerate() {
             let (count, bloom) =
                 (fingerprints.len() as u64, self.filters.blooms.get(table, section));
-            let new = bloom.as_ref().map_or(count, |bloom| bloom.insert_all(fingerprints));
             // A filter that is overfull takes new keys for old ones.
             let least_bits = (saving.keys / SECTIONS as u64 + count) * LEAST_BITS_PER_KEY;
-            saving.keys +=
-                if bloom.is_some_and(|it| it.bits() >= least_bits) { new } else { count };
+            let is_telling = bloom.as_ref().is_some_and(|bloom| bloom.bits() >= least_bits);
+            saving.keys += count;
+            let tell = |at| {
+                saving.keys -= u64::from(is_telling);
+                known(section, at, is_telling);
+            };
+            match bloom {
+                Some(bloom) => bloom.insert_new(fingerprints, tell),
+                None => (0..fingerprints.len()).for_each(tell),
+            }
             fingerprints.clear();
         }
         self.keys = 0;

@@ -16,7 +16,7 @@ impl Tables {
     /// keeps large filters ready for the next start.
     pub fn renew_filters(&self, is_stopped: &AtomicBool) {
         for table in self.database.tables() {
-            if self.filters.begin_scan(table, self.database.size(table).rows as u64) {
+            if self.filters.begin_scan(table, self.size(table).rows as u64) {
                 let outcome = background::at_low_priority(|| scan(self, table, is_stopped));
                 self.filters.end_scan(table, outcome.is_ok());
                 match outcome {
@@ -33,6 +33,9 @@ impl Tables {
 /// Events run meanwhile, and keep half of the cores.
 fn scan(tables: &Tables, table: TableId, is_stopped: &AtomicBool) -> Result<()> {
     tracing::debug!(table = table.0, "scanning a table for its filter");
+    if !planted!("a-rebuilt-filter-lacks-appended-rows") {
+        tables.filter_appended(table, is_stopped)?;
+    }
     let slots: Vec<u16> = tables.slots.clone().collect();
     let threads = tables.cores.div_ceil(2);
     background::share(threads, slots.chunks(slots.len().div_ceil(threads)), |slots| {

@@ -131,6 +131,11 @@ impl Table {
         self.is_held_whole() || self.status.lock().is_in_engine
     }
 
+    /// Whether RocksDB is its home, and none of it is here or in the engine.
+    pub fn is_only_stored(&self) -> bool {
+        self.is_stored() && self.held.load(SeqCst) == 0 && !self.status.lock().is_in_engine
+    }
+
     /// Notes that a checkpoint changes so many rows, and says how the table stands.
     pub fn count_changes(&self, rows: usize) -> Status {
         self.recent_changes.fetch_add(rows, Relaxed);

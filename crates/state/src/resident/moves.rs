@@ -90,6 +90,7 @@ impl Tables {
         // Only RocksDB drops expired rows, and is searched for timers.
         let is_unfit = self.expiry.goes_by_time(id)
             || table.is_mostly_appended_to()
+            || self.appended.of(id).is_on()
             || self.is_only_filtered(id);
         !must_wait && !is_unfit && needed_bytes.max(least_bytes()) <= self.room_for(table)
     }
@@ -115,7 +116,8 @@ impl Tables {
         // The cache gives way to what has been loaded so far.
         for slots in Vec::from_iter(self.slots.clone()).chunks(8 * SAMPLED_SLOTS) {
             let _unmoved = table.moving.read();
-            if table.status.lock().is_in_engine || self.residents.all().any(is_pressing) {
+            let is_taken = table.status.lock().is_in_engine || self.appended.of(id).is_on();
+            if is_taken || self.residents.all().any(is_pressing) {
                 return Err(Refusal::Interrupted);
             }
             background::share(self.loading_threads(table), slots, |&slot| {
@@ -219,6 +221,9 @@ impl Tables {
     /// Says whether RocksDB has all of a table's rows. Before it has not, the label must say so.
     pub fn set_stored(&self, table: TableId, is_stored: bool) {
         self.residents.of(table).is_stored.store(is_stored, SeqCst);
+        if !is_stored && !planted!("row-files-outlive-their-table") {
+            self.appended.of(table).clear();
+        }
         self.filters.set_stored(table, is_stored);
         self.cache.forget(table, self.slots.clone());
     }

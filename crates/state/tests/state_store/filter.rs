@@ -179,9 +179,12 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     assert!(table(&rig).mostly_inserted);
     assert!(table(&rig).cache_bytes < (4 << 20) / 8);
     assert_eq!(rig.misses(&keys(0, 118_000..120_000)), 0, "the newest rows are cached");
-    assert_eq!(table(&rig).sorted_files, 60);
+    // Each checkpoint is a sorted file until the table has over 1 MiB, and is appended after that.
+    let files = |rig: &Rig| (table(rig).sorted_files, table(rig).row_files);
+    let before = files(&rig);
+    assert!(matches!(before, (25..30, 7..11)), "{before:?}");
     rig = rig.restart();
-    assert_eq!(table(&rig).sorted_files, 60);
+    assert_eq!(files(&rig), before);
     // Old rows are read, changed and deleted as in any other table.
     rig.write(&keys(0, 0..100).into_iter().map(|it| (it, None)).collect());
     rig.put(&keys(0, 100..200), 20);
@@ -189,13 +192,15 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     rig.write(&Changes::new());
     assert!(!table(&rig).mostly_inserted);
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(wait_until(|| table(&rig).sorted_files < 15));
+    runtime.block_on(wait_until(|| table(&rig).sorted_files < 15 && table(&rig).row_files == 0));
     rig.misses(&keys(0, 0..130_000));
 }
 
 #[test]
 fn a_table_that_is_mostly_inserted_into_is_compacted_in_the_end() {
-    let rig = with_rows(4 << 20, 1100, 100);
+    // It is too small to append.
+    let rig = with_rows(4 << 20, 1100, 40);
+    assert_eq!(rig.store.report().tables[0].row_files, 0);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(wait_until(|| rig.store.report().tables[0].sorted_files < 1024));
     assert!(rig.store.report().tables[0].mostly_inserted);

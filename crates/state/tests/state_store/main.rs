@@ -1,5 +1,6 @@
 //! The state store against a model.
 
+mod appended;
 mod cache;
 mod filter;
 mod fixture;

@@ -226,6 +226,9 @@ async fn serve(
         let (gauge, dice) = (server.memory(), Dice::new(os::now().as_nanos() as u64));
         std::thread::spawn(move || report_sizes(&gauge, dice));
     }
+    if scenario.appends_rows && !Dice::new(os::now().as_nanos() as u64 + 1).one_in(4) {
+        ledgerline_state::append_eagerly();
+    }
     if scenario.squeezes_tables {
         let (gauge, dice) = (server.memory(), Dice::new(!(os::now().as_nanos() as u64)));
         std::thread::spawn(move || squeeze_tables(&gauge, dice));

@@ -74,6 +74,8 @@ pub struct Scenario {
     pub jams_state_store: bool,
     /// Whether nodes lose the memory for their resident tables now and then.
     pub squeezes_tables: bool,
+    /// Whether most nodes' processes append to row files, which tables this small would not.
+    pub appends_rows: bool,
 
     /// What befalls a steady load whose waits are timed, in place of the storm. See `waits.rs`.
     pub mishap: Option<Mishap>,
@@ -241,6 +243,7 @@ impl Scenario {
             has_large_rows: dice.one_in(10),
             jams_state_store: dice.one_in(5) && !is_calm,
             squeezes_tables: seed.is_multiple_of(3),
+            appends_rows: seed % 4 == 1,
         }
     }
 

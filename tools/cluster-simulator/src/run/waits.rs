@@ -115,6 +115,7 @@ pub fn scenario(seed: u64, drawn: Scenario) -> Scenario {
         wrong_clock: None,
         has_large_rows: false,
         squeezes_tables: false,
+        appends_rows: false,
         storm: millis(1_000),
         storm_events: 60,
         store_latency: millis(20),

@@ -33,6 +33,8 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("and not from its image", "images refused or missing"),
     ("now mostly inserted into", "tables that turned to inserts"),
     ("no longer mostly inserted into", "tables that turned from inserts"),
+    ("indexed a row file", "row files indexed"),
+    ("folded a piece of a row file", "row files folded"),
     ("saved filter is of no use", "saved filters refused"),
     ("scanning a table for its filter", "filters rebuilt by a scan"),
     ("beginning a state sync", "state syncs"),

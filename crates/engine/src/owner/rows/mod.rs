@@ -54,6 +54,7 @@ pub(crate) use self::hashed_rows::hash_seed;
 pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
 pub use self::moves::SlotCopies;
+pub use self::prefetch::prefetch;
 pub use self::range::{Cold, RangeRows};
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, most_resident_row_bytes,

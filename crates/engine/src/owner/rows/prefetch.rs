@@ -30,7 +30,7 @@ impl Loads {
 
 /// Asks the CPU to load an item into its cache. `index` may be out of bounds.
 #[inline(always)]
-pub(super) fn prefetch<T>(items: &[T], index: usize) {
+pub fn prefetch<T>(items: &[T], index: usize) {
     load(items.as_ptr().wrapping_add(index).cast());
 }
 

@@ -169,7 +169,7 @@ pub struct Trace {
     pub later_slices: u32,
     /// How often this shard has lent rows that events looked up.
     pub rounds: u32,
-    /// How many of this shard's executors had work.
+    /// How many of this shard's executors had work, or how many parts the hub's had if there were several.
     pub executors: u8,
     /// Whether any of them forwarded rows before it had encoded the others.
     pub forwarded_ahead: bool,

@@ -88,7 +88,7 @@ pub struct Layout {
 }
 
 fn usual_lent_epochs() -> u8 {
-    6
+    10
 }
 
 fn are_usual_lent_epochs(&lent_epochs: &u8) -> bool {

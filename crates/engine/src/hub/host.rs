@@ -10,6 +10,7 @@ use super::Product;
 use super::cells::LateReturn;
 use super::facts::Facts;
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
+use super::parts::Fork;
 use super::runner::SpareFrames;
 use super::shared::{self, Applied, Parcels, Run};
 use super::turnstile::Turnstile;
@@ -113,6 +114,16 @@ impl Host {
             Ok(shared::begin((setup, guard), (facts, spares), turn, (work, supplies))?.into())
         });
         Ok(())
+    }
+
+    /// Sends for threads to help with a run's parts.
+    pub fn handle_forked(fork: Fork, Shard { context, .. }: &mut Shard) {
+        context.trace(fork.epoch).executors = fork.parts as u8;
+        for fork in std::iter::repeat_n(fork.clone(), fork.parts - 1) {
+            context.spawn_guarded(fork.epoch, Urgency::Serial, |setup, guard| {
+                Ok(fork.help(setup, guard)?.into())
+            });
+        }
     }
 
     /// A run's thread has gone on with the next, so another finishes this one.

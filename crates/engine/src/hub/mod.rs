@@ -25,12 +25,14 @@ mod look_ups;
 mod mail;
 mod marks;
 mod owner;
+mod parts;
 mod private;
 mod runner;
 mod scopes;
 mod shared;
 mod slice;
 mod turnstile;
+mod work;
 
 use std::collections::BTreeMap;
 
@@ -74,8 +76,10 @@ pub(crate) enum Product {
     Declared(LaneId, usize, chunk::Chunk),
     Ran(LaneId, usize, private::Ran),
     Ranges(Vec<owner::Travelling>),
-    /// The hub's run is loaded, and waits for its turn.
-    Queued,
+    /// The hub's run is left for another thread to go on with.
+    Nothing,
+    /// It has parts that other threads can help with, and the job's sequel begins on those.
+    Forked(parts::Fork),
     /// It waits for the answers to a round.
     Paused(Box<shared::Run>, shared::Parcels),
     /// It has had its turn, and the next run's is the job's [sequel](crate::Finished::take_sequel).
@@ -86,9 +90,20 @@ pub(crate) enum Product {
 impl Product {
     /// The work that should follow on the same thread, and its epoch.
     pub fn take_sequel(&mut self) -> Option<(Epoch, Work)> {
-        let Product::Applied(_, next) = self else { return None };
-        let next = next.take()?;
-        Some((next.epoch(), Box::new(|setup, guard| Ok(next.take_turn(setup, guard)?.into()))))
+        match self {
+            Product::Applied(_, next) => {
+                let next = next.take()?;
+                Some((
+                    next.epoch(),
+                    Box::new(|setup, guard| Ok(next.take_turn(setup, guard)?.into())),
+                ))
+            }
+            Product::Forked(fork) => {
+                let fork = fork.clone();
+                Some((fork.epoch, Box::new(|setup, guard| Ok(fork.help(setup, guard)?.into()))))
+            }
+            _ => None,
+        }
     }
 
     pub fn stage(&self) -> &'static str {
@@ -96,9 +111,7 @@ impl Product {
             Product::Declared(..) => "declare",
             Product::Ran(..) => "lane",
             Product::Ranges(_) => "owner",
-            Product::Queued | Product::Paused(..) | Product::Applied(..) | Product::Finished(_) => {
-                "hub"
-            }
+            _ => "hub",
         }
     }
 }
@@ -151,21 +164,19 @@ impl Roles {
         shard: &mut Shard,
     ) -> Result<Option<(LaneId, Declared)>, Stop> {
         let Roles { mail, epochs, owner, host, .. } = self;
-        let batches =
-            &mut epochs.get_mut(&epoch).expect("an epoch stays open for its jobs").batches;
-        let missing = "a batch stays until it has its outcomes";
         match product {
             Product::Declared(lane, index, chunk) => {
-                let batch = batches.get_mut(&lane).expect(missing);
+                let batch = batch_of(epochs, epoch, lane);
                 return Ok(batch
                     .handle_declared((index, chunk), mail, shard)?
                     .map(|it| (lane, it)));
             }
             Product::Ran(lane, index, ran) => {
-                batches.get_mut(&lane).expect(missing).handle_ran((index, ran), mail, shard)?;
+                batch_of(epochs, epoch, lane).handle_ran((index, ran), mail, shard)?;
             }
             Product::Ranges(ranges) => owner.handle_back(ranges, mail, shard)?,
-            Product::Queued => {}
+            Product::Nothing => {}
+            Product::Forked(fork) => Host::handle_forked(fork, shard),
             Product::Paused(run, parcels) => host.send(epoch, parcels, Some(run), mail, shard)?,
             Product::Applied(applied, _) => Host::handle_applied(epoch, applied, shard),
             Product::Finished(parcels) => host.send(epoch, parcels, None, mail, shard)?,
@@ -249,6 +260,11 @@ impl Roles {
             && self.host.is_done_with(epoch);
         is_done && self.epochs.remove(&epoch).is_some()
     }
+}
+
+fn batch_of(epochs: &mut BTreeMap<Epoch, Duties>, epoch: Epoch, lane: LaneId) -> &mut Passage {
+    let batch = epochs.get_mut(&epoch).and_then(|duties| duties.batches.get_mut(&lane));
+    batch.expect("a batch stays until its epoch is done")
 }
 
 /// Takes the parts that several jobs make, once they are all here.

@@ -80,12 +80,7 @@ pub(super) fn run(
         Mention { cell, row: Some(frame.row(slot)) }.write(&mut lenders[usize::from(range)].early);
     }
     let early = lenders.into_iter().map(|lender| lender.early.into()).collect();
-    Ok(Ran {
-        outcomes: runner.outcomes(0..runner.ran(), setup),
-        runner_of,
-        work: work.into(),
-        early,
-    })
+    Ok(Ran { outcomes: runner.outcomes(setup), runner_of, work: work.into(), early })
 }
 
 /// Adds up to `most` private transactions to the runner, and passes on all others.

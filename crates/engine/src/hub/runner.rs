@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{
     EventHead, Frame, LookUps, PackedKeys, Progress, Slot, Span, StreamId, TableId, table_of,
 };
-use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::{LaneId, Scan};
 
@@ -53,14 +53,28 @@ impl<'a> Opened<'a> {
         self,
         mut each: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
+        self.each_access(|key, _| each(key))
+    }
+
+    /// The same, each with whether it may be written.
+    #[inline(always)]
+    pub fn each_access(
+        self,
+        mut each: impl FnMut(&'a [u8], bool) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
         match self {
-            Opened::Event(_, packed) => PackedKeys(packed).try_for_each(|(key, _)| {
-                let is_sound = ledgerline_protocol::codec::is_stored_key(key);
-                if is_sound { each(key) } else { Err(Malformed("a key has no table and slot")) }
-            }),
+            Opened::Event(_, packed) => {
+                for (key, writes) in PackedKeys(packed) {
+                    if !is_stored_key(key) {
+                        return Err(Malformed("a key has no table and slot"));
+                    }
+                    each(key, writes)?;
+                }
+                Ok(())
+            }
             Opened::Read(keys) => {
                 let mut keys = Reader(keys);
-                (0..keys.count()?).try_for_each(|_| each(Key::read(&mut keys)?.bytes))
+                (0..keys.count()?).try_for_each(|_| each(Key::read(&mut keys)?.bytes, false))
             }
             Opened::Undeclared(..) | Opened::DeferredRead => Ok(()),
         }
@@ -353,27 +367,23 @@ impl Runner {
         Ok(Progress::Done)
     }
 
-    /// The outcomes of some transactions that have run.
-    pub fn outcomes(&self, transactions: Range<usize>, setup: &Setup) -> Outcomes {
-        let frame = self.frame();
-        let place_of = |read| self.place_of(read);
-        let mut read = (0..).take_while(|&read| place_of(read) < transactions.start).count();
-        let (mut bodies, mut writes) = (Vec::with_capacity(32 * transactions.len()), 0u128);
-        let mut events = 0;
-        for place in transactions {
-            if place == place_of(read) {
-                let start = read.checked_sub(1).map_or(0, |before| self.read_ends[before]);
-                bodies.extend_from_slice(&self.read_outcomes[start..self.read_ends[read]]);
-                read += 1;
-            } else {
-                writes =
-                    writes.wrapping_add(frames::finish(frame, setup, place - read, &mut bodies));
-                events += 1;
-            }
-        }
-        let all_bytes = (self.lent_bytes + frame.produced_bytes()) as u64;
-        let weight = all_bytes * events / frame.applied().max(1) as u64;
-        Outcomes { bodies: bodies.into(), weight, writes }
+    /// The outcomes of all transactions that have run.
+    pub fn outcomes(&self, setup: &Setup) -> Outcomes {
+        let all = (self.lent_bytes + self.frame().produced_bytes(), self.frame().applied());
+        Outcomes::of(&mut [Cursor::new(self)], std::iter::repeat_n(0, self.ran()), all, setup)
+    }
+}
+
+/// How far a runner's outcomes have been taken.
+pub(super) struct Cursor<'a> {
+    runner: &'a Runner,
+    events: usize,
+    reads: usize,
+}
+
+impl Cursor<'_> {
+    pub fn new(runner: &Runner) -> Cursor<'_> {
+        Cursor { runner, events: 0, reads: 0 }
     }
 }
 
@@ -410,6 +420,38 @@ impl Drop for Runner {
 }
 
 impl Outcomes {
+    /// Takes the next outcome from each of these `parts` in turn. Their weight is their events' share of
+    /// `all_bytes`.
+    pub fn of(
+        cursors: &mut [Cursor],
+        parts: impl ExactSizeIterator<Item = usize>,
+        (all_bytes, all_events): (usize, usize),
+        setup: &Setup,
+    ) -> Outcomes {
+        let (mut bodies, mut writes, mut count) = (Vec::with_capacity(32 * parts.len()), 0_u128, 0);
+        for part in parts {
+            let Cursor { runner, events, reads } = &mut cursors[part];
+            if runner.reads.get(*reads).is_some_and(|read| read.events == *events) {
+                let start = reads.checked_sub(1).map_or(0, |before| runner.read_ends[before]);
+                bodies.extend_from_slice(&runner.read_outcomes[start..runner.read_ends[*reads]]);
+                *reads += 1;
+            } else {
+                writes = writes.wrapping_add(frames::finish(
+                    runner.frame(),
+                    setup,
+                    *events,
+                    &mut bodies,
+                ));
+                (*events, count) = (*events + 1, count + 1);
+            }
+        }
+        Outcomes {
+            bodies: bodies.into(),
+            weight: (all_bytes * count / all_events.max(1)) as u64,
+            writes,
+        }
+    }
+
     pub fn into_pieces(self) -> [Bytes; 2] {
         let mut sums = self.writes.to_le_bytes().to_vec();
         sums.put_number(self.weight);

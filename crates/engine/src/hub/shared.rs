@@ -22,19 +22,24 @@ use super::Product;
 use super::cells::{LateReturn, Mention};
 use super::facts::Facts;
 use super::look_ups::LookedUp;
+use super::parts::Fork;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
-use super::slice::{Carried, Slice, Work};
+use super::slice::{Carried, Slice};
 use super::turnstile::Turnstile;
+use super::work::Work;
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
+
+/// Only for judging how much work the lanes have sent.
+const USUAL_BYTES_PER_KEY: usize = 48;
 
 pub(crate) struct Run {
     facts: Facts,
     spares: SpareFrames,
     work: Work,
     slice: Slice,
-    /// The slots to fill from earlier epochs, until its turn has come.
-    carried: Vec<Carried>,
+    /// Each range's, until the turn has shown that the slice need not be loaded again.
+    supplies: Vec<Bytes>,
     /// It is here while the run has its turn.
     pub(super) turn: Option<Turnstile>,
     /// The slots that each range has been asked for.
@@ -71,19 +76,21 @@ pub(super) fn begin(
     (turnstile, ticket): (Turnstile, u64),
     (work, supplies): (Vec<(LaneId, Bytes)>, Vec<Bytes>),
 ) -> Result<Product, Unfinished> {
-    let runner = Runner::new(setup, facts, &spares);
-    let (mut slice, work, mut carried) = if facts.has_undeclared {
+    let (mut slice, work) = if facts.has_undeclared {
         let skip =
             |it: Opened, mentions: &mut Reader| it.each_key(|_| Mention::read(mentions).map(drop));
         let mut work = Work::read(work, skip)?;
         let all = 0..work.len();
-        (Slice::cut(setup, runner, &mut work, all)?, work, Vec::new())
+        (Slice::cut(setup, Runner::new(setup, facts, &spares), &mut work, all)?, work)
     } else {
-        Slice::load(setup, runner, work, &supplies)?
+        let bytes: usize = work.iter().map(|(_, piece)| piece.len()).sum();
+        let is_large = bytes / USUAL_BYTES_PER_KEY >= setup.settings.rows_per_job;
+        let may_part = is_large && !facts.may_have_scopes() && turnstile.is_early(ticket);
+        Slice::load((setup, &spares), (facts, may_part), work, &supplies)?
     };
     if turnstile.is_early(ticket) {
-        slice.runner.prepare(guard)?;
-        slice.carry(&mut carried, &turnstile.kept())?;
+        slice.runners.iter_mut().try_for_each(|runner| runner.prepare(guard))?;
+        slice.carry(&turnstile.kept())?;
     }
     let (turn, asked, looked_up) = (None, Vec::new(), LookedUp::new(setup));
     let run = Run {
@@ -91,7 +98,7 @@ pub(super) fn begin(
         spares,
         work,
         slice,
-        carried,
+        supplies,
         turn,
         asked,
         asked_bytes: 0,
@@ -100,7 +107,7 @@ pub(super) fn begin(
     };
     match turnstile.arrive(ticket, Box::new(run)) {
         Some(run) => run.take_turn(setup, guard),
-        None => Ok(Product::Queued),
+        None => Ok(Product::Nothing),
     }
 }
 
@@ -115,14 +122,56 @@ impl Run {
         guard: &dyn Guard,
     ) -> Result<Product, Unfinished> {
         let kept = self.turn.as_ref().expect("its turn has come").kept();
-        self.slice.carry(&mut self.carried, &kept)?;
+        self.slice.carry(&kept)?;
         // The rest are of epochs that ran in several slices, which have returned them.
-        for Carried { slot, .. } in self.carried.drain(..) {
+        for Carried { slot, .. } in std::mem::take(&mut self.slice.carried) {
             if !planted!("a-row-of-a-sliced-epoch-is-absent") {
                 self.slice.note_missing(slot);
             }
         }
-        self.go_on(setup, guard)
+        match (self.slice.runners.len(), self.slice.missing_count) {
+            (1, _) => self.go_on(setup, guard),
+            (_, 0) => {
+                let (room_bytes, runners) =
+                    (self.room_bytes(setup), std::mem::take(&mut self.slice.runners));
+                Ok(Product::Forked(Fork::new(self, runners, room_bytes)))
+            }
+            _ => self.begin_again(setup, guard),
+        }
+    }
+
+    /// Goes on once its parts have been applied.
+    pub(super) fn join(
+        mut self: Box<Run>,
+        runners: Vec<Runner>,
+        setup: &Setup,
+        guard: &dyn Guard,
+    ) -> Result<Product, Unfinished> {
+        let produced_bytes: usize = runners.iter().map(Runner::produced_bytes).sum();
+        self.slice.runners = runners;
+        if produced_bytes > self.room_bytes(setup) {
+            return self.begin_again(setup, guard);
+        }
+        Ok(self.end_turn(setup))
+    }
+
+    /// Loads its slice again in one part. Rounds and further slices show in the payloads, so they must be
+    /// those of a replica that never had parts.
+    fn begin_again(
+        mut self: Box<Run>,
+        setup: &Setup,
+        guard: &dyn Guard,
+    ) -> Result<Product, Unfinished> {
+        self.slice.runners.clear();
+        let pieces = std::mem::take(&mut self.work.pieces);
+        (self.slice, self.work) =
+            Slice::load((setup, &self.spares), (self.facts, false), pieces, &self.supplies)?;
+        self.take_turn(setup, guard)
+    }
+
+    /// What a slice may produce. Small rows and outcomes take no more than their keys do anyway.
+    fn room_bytes(&self, Setup { layout, .. }: &Setup) -> usize {
+        layout.limits.slice_bytes.max(2 * layout.limits.small_row_bytes * self.slice.keys())
     }
 
     /// Goes on after a round. There is an answer from each range that was asked.
@@ -151,16 +200,15 @@ impl Run {
 
     fn go_on(mut self: Box<Run>, setup: &Setup, guard: &dyn Guard) -> Result<Product, Unfinished> {
         let limits = &setup.layout.limits;
-        // Small rows and outcomes take no more than their keys do anyway.
-        let room_bytes = limits.slice_bytes.max(2 * limits.small_row_bytes * self.slice.keys());
+        let room_bytes = self.room_bytes(setup);
         let mut progress = Progress::Done;
         while progress == Progress::Done
             && let Some(until) = self.runnable(setup)?
         {
             let scopes = self.facts.may_have_scopes().then_some((&self.looked_up, self.rounds));
-            progress = self.slice.runner.run((until, room_bytes), scopes, setup, guard)?;
+            progress = self.slice.runners[0].run((until, room_bytes), scopes, setup, guard)?;
         }
-        let (ran, first) = (self.slice.runner.ran(), self.slice.first);
+        let (ran, first) = (self.slice.runners[0].ran(), self.slice.first);
         if first + ran == self.work.len() {
             return Ok(self.end_turn(setup));
         }
@@ -169,11 +217,11 @@ impl Run {
             || self.looked_up.bytes > limits.looked_up_bytes();
         let mut outcomes = Vec::new();
         let mut returns = vec![LateReturn::default(); setup.layout.ranges().into()];
-        if ran == self.slice.runner.len() || is_full && ran > 0 {
-            outcomes = outcomes_of(&self.slice, &self.work.lanes, setup);
+        if ran == self.slice.runners[0].len() || is_full && ran > 0 {
+            outcomes = self.slice.outcomes(&self.work.lanes, setup);
             returns = self.slice.returns(setup);
             let mut runner = Runner::new(setup, self.facts, &self.spares);
-            runner.read_bytes = self.slice.runner.read_bytes;
+            runner.read_bytes = self.slice.runners[0].read_bytes;
             let next = first + ran..self.work.len().min(first + 3 * ran + 8);
             (self.slice, self.asked_bytes) = (Slice::cut(setup, runner, &mut self.work, next)?, 0);
             (self.looked_up, progress) = (LookedUp::new(setup), Progress::Done);
@@ -188,24 +236,24 @@ impl Run {
 
     /// Up to which of the slice's transactions it can run now. `None` if not even the next.
     fn runnable(&mut self, setup: &Setup) -> Result<Option<usize>, Malformed> {
-        let (slice, next) = (&self.slice, self.slice.runner.ran());
+        let (slice, next) = (&self.slice, self.slice.runners[0].ran());
         let lacks_rows = |&it: &usize| slice.slots_of(it).iter().any(|&it| slice.is_missing(it));
-        let all = next..if slice.missing_count > 0 { slice.runner.len() } else { next };
-        let until = all.into_iter().find(lacks_rows).unwrap_or(slice.runner.len());
-        if until > next || next == slice.runner.len() {
+        let all = next..if slice.missing_count > 0 { slice.runners[0].len() } else { next };
+        let until = all.into_iter().find(lacks_rows).unwrap_or(slice.runners[0].len());
+        if until > next || next == slice.runners[0].len() {
             return Ok((until > next).then_some(until));
         }
         if !self.lacks(next, setup)?.is_empty() {
             return Ok(None);
         }
-        self.slice.runner.give_up_rows();
+        self.slice.runners[0].give_up_rows();
         Ok(Some(next + 1))
     }
 
     /// Whether one of the slice's transactions need not wait for its missing rows: an event whose rows at
     /// hand get it rejected already, or a read of several rows that has no room anyway.
     fn is_hopeless(&self, transaction: usize, opened: Opened, setup: &Setup) -> bool {
-        let (runner, slots) = (&self.slice.runner, self.slice.slots_of(transaction));
+        let (runner, slots) = (&self.slice.runners[0], self.slice.slots_of(transaction));
         let bytes = |&slot: &Slot| runner.frame().value(slot).map_or(0, <[u8]>::len);
         match opened {
             // Earlier transactions may yet shrink the rows of a later one.
@@ -239,10 +287,13 @@ impl Run {
     /// Asks for the missing rows in the order of their use. Once it has many, it asks only for those of
     /// the next transaction.
     fn ask(&mut self, returns: &mut [LateReturn<Vec<u8>>], setup: &Setup) -> Result<(), Malformed> {
-        let (limits, next) = (&setup.layout.limits, self.slice.runner.ran());
-        let end =
-            if self.asked_bytes > limits.slice_bytes { next + 1 } else { self.slice.runner.len() };
-        let mut is_asked = vec![false; self.slice.runner.frame().slots()];
+        let (limits, next) = (&setup.layout.limits, self.slice.runners[0].ran());
+        let end = if self.asked_bytes > limits.slice_bytes {
+            next + 1
+        } else {
+            self.slice.runners[0].len()
+        };
+        let mut is_asked = vec![false; self.slice.runners[0].frame().slots()];
         let (mut asked, mut count) = (vec![Vec::new(); returns.len()], 0);
         for transaction in next..end {
             for (slot, key) in self.lacks(transaction, setup)? {
@@ -277,12 +328,8 @@ impl Run {
 
 impl Applied {
     pub(super) fn finish(self, setup: &Setup) -> Parcels {
-        let outcomes = outcomes_of(&self.slice, &self.lanes, setup);
-        Parcels::new(
-            outcomes,
-            self.slice.returns(setup),
-            self.slice.first + self.slice.runner.ran(),
-        )
+        let outcomes = self.slice.outcomes(&self.lanes, setup);
+        Parcels::new(outcomes, self.slice.returns(setup), self.slice.first + self.slice.ran())
     }
 }
 
@@ -298,19 +345,4 @@ impl Parcels {
         };
         Parcels { outcomes, returns: returns.into_iter().map(piece).collect(), ran }
     }
-}
-
-/// The outcomes of a slice's transactions that have run, by lane.
-fn outcomes_of(
-    slice: &Slice,
-    lanes: &[(LaneId, Range<usize>)],
-    setup: &Setup,
-) -> Vec<(LaneId, Outcomes, bool)> {
-    let (first, end) = (slice.first, slice.first + slice.runner.ran());
-    let lanes = lanes.iter().filter(|(_, own)| own.start < end && own.end > first);
-    let of_lane = |(lane, own): &(LaneId, Range<usize>)| {
-        let ran = own.start.max(first) - first..own.end.min(end) - first;
-        (*lane, slice.runner.outcomes(ran, setup), own.end > end)
-    };
-    lanes.map(of_lane).collect()
 }

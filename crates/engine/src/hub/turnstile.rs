@@ -56,7 +56,7 @@ impl Turnstile {
     ) -> (Vec<Arc<Slice>>, Option<Box<Run>>) {
         let mut turns = self.lock();
         turns.kept.extend(slice);
-        let count = turns.kept.partition_point(|it| it.runner.facts.epoch <= needless);
+        let count = turns.kept.partition_point(|it| it.facts.epoch <= needless);
         (turns.ticket, turns.is_taken) = (turns.ticket + 1, false);
         (turns.kept.drain(..count).collect(), turns.admit(self))
     }

@@ -1,0 +1,207 @@
+//! Making a slice: an epoch's first from what the lanes and owners have sent, and any other by its keys.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use ledgerline_api::erased::{Declaration, Slot, TableId, table_of};
+use ledgerline_protocol::LaneId;
+use ledgerline_protocol::codec::{Malformed, Reader};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Carried, Homes, Place, Slice};
+use crate::Setup;
+use crate::hub::cells::{Mention, NO_SUCH_CELL, Row, Source, Supplied};
+use crate::hub::facts::Facts;
+use crate::hub::parts::{EVERY_PART, MOST_PARTS, Parting};
+use crate::hub::runner::{Opened, Runner, SpareFrames};
+use crate::hub::work::{CellNumbers, Work};
+use crate::sequencer::events::declare_again;
+use crate::transaction::Transaction;
+
+/// A later slice ends at about this many keys.
+const KEYS_PER_SLICE: usize = 1 << 16;
+
+/// The frames of an epoch's first slice, while they are given their rows.
+struct Loading {
+    runners: Vec<Runner>,
+    parting: Parting,
+    /// For each cell.
+    places: Vec<Place>,
+    /// The slots of the rows that every part has.
+    common: Vec<[Slot; MOST_PARTS]>,
+    lent_bytes: usize,
+}
+
+impl Loading {
+    #[inline]
+    fn add_row(&mut self, cell: usize, table: TableId, row: Row) {
+        self.lent_bytes += row.map_or(0, <[u8]>::len);
+        let part = self.parting.of_cell(cell);
+        let slot = match self.runners.get_mut(usize::from(part)) {
+            Some(runner) => runner.add_row(table, row),
+            None => {
+                let mut added = self.runners.iter_mut().map(|runner| runner.add_row(table, row));
+                self.common.push(std::array::from_fn(|_| added.next().unwrap_or(Slot(0))));
+                Slot(self.common.len() as u32 - 1)
+            }
+        };
+        self.places[cell] = Place::new(part, slot);
+    }
+
+    /// A cell's slot in a part that has it.
+    #[inline]
+    fn slot(&self, cell: usize, part: usize) -> Slot {
+        let (own, slot) = self.places[cell].split();
+        if own == usize::from(EVERY_PART) { self.common[slot.0 as usize][part] } else { slot }
+    }
+
+    fn parts_with(&self, cell: usize) -> Range<usize> {
+        match self.parting.of_cell(cell) {
+            EVERY_PART => 0..self.runners.len(),
+            part => usize::from(part)..usize::from(part) + 1,
+        }
+    }
+}
+
+impl Slice {
+    /// An epoch's first slice. It has all of the lanes' work, and a supply from each range.
+    pub fn load(
+        (setup, spares): (&Setup, &SpareFrames),
+        (facts, may_part): (Facts, bool),
+        pieces: Vec<(LaneId, Bytes)>,
+        supplies: &[Bytes],
+    ) -> Result<(Slice, Work), Malformed> {
+        let cells = CellNumbers::of(supplies, facts.keys)?;
+        let parting =
+            if may_part { Parting::of(pieces.clone(), &cells)? } else { Parting::default() };
+        let runners = (0..parting.parts()).map(|_| Runner::new(setup, facts, spares)).collect();
+        let (places, common) = (vec![Place::NOWHERE; cells.len()], Vec::new());
+        let mut loading = Loading { runners, parting, places, common, lent_bytes: 0 };
+        let (mut carried, mut withheld) = (Vec::new(), Vec::new());
+        for (range, supply) in supplies.iter().enumerate() {
+            let mut reader = Reader(supply);
+            reader.number::<u32>()?;
+            while !reader.is_empty() {
+                let Supplied { cell, table, source } = Supplied::read(&mut reader)?;
+                let own = cells.get(range, cell)?;
+                loading.add_row(
+                    own,
+                    table,
+                    if let Source::Here(row) = source { row } else { None },
+                );
+                let slots = loading.parts_with(own).map(|part| (part, loading.slot(own, part)));
+                match source {
+                    Source::Here(_) => {}
+                    Source::Kept { epochs_ago, cell } => {
+                        carried.extend(slots.map(|(part, slot)| Carried {
+                            part,
+                            slot,
+                            epochs_ago,
+                            range,
+                            cell,
+                        }));
+                    }
+                    Source::Withheld => withheld.extend(slots.map(|(_, slot)| slot)),
+                }
+            }
+        }
+        let (mut uses, mut use_ends) = (Vec::with_capacity(facts.keys), Vec::new());
+        let work = Work::read(pieces, |transaction, reader| {
+            let part =
+                loading.parting.of_transaction.get(use_ends.len()).map_or(0, |&it| it.into());
+            let first_use = uses.len();
+            transaction.each_key(|key| {
+                let Mention { cell, row } = Mention::read(reader)?;
+                let cell = cells.for_key(key, cell)?;
+                if loading.places[cell] == Place::NOWHERE {
+                    loading.add_row(cell, table_of(key), row.ok_or(NO_SUCH_CELL)?);
+                }
+                uses.push(loading.slot(cell, part));
+                Ok(())
+            })?;
+            use_ends.push(uses.len() as u32);
+            loading.runners[part].add(transaction, &uses[first_use..], setup)
+        })?;
+        let Loading { runners, parting, places, lent_bytes, .. } = loading;
+        let mut slice = Slice {
+            facts,
+            first: 0,
+            named_slots: runners[0].frame().slots(),
+            runners,
+            part_of: parting.of_transaction,
+            uses,
+            use_ends,
+            missing: Vec::new(),
+            missing_count: 0,
+            carried,
+            lent_bytes,
+            homes: Homes::Cells(cells, places),
+        };
+        withheld.into_iter().for_each(|slot| slice.note_missing(slot));
+        Ok((slice, work))
+    }
+
+    /// A slice that names its rows by key, of at least the first of these transactions. All its rows are missing.
+    pub fn cut(
+        setup: &Setup,
+        mut runner: Runner,
+        work: &mut Work,
+        numbers: Range<usize>,
+    ) -> Result<Slice, Malformed> {
+        let (mut keys, mut index) = (Vec::<Bytes>::new(), HashTable::<Slot>::new());
+        let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), numbers.start);
+        let (mut transactions, mut declaration, mut declared_bytes) =
+            (Vec::new(), Declaration::default(), 0);
+        let hash = |key: &[u8]| xxh3_64_with_seed(key, setup.ledger);
+        for number in numbers {
+            let (lane, mut bytes) = work.get(number);
+            if let Opened::Undeclared(stream, record) = Opened::read(lane, &mut Reader(&bytes))? {
+                let (mut parcel, mut declared) = (Vec::new(), Vec::new());
+                declare_again(
+                    setup,
+                    (stream, record),
+                    (lane, &mut work.schemas),
+                    &mut declaration,
+                    &mut parcel,
+                )?;
+                Transaction::Event(stream, &parcel).write(&mut declared);
+                declared_bytes += declared.len();
+                bytes = declared.into();
+            }
+            let (transaction, first_use) = (Opened::read(lane, &mut Reader(&bytes))?, uses.len());
+            transaction.each_key(|key| {
+                let key_of = |slot: &Slot| &keys[slot.0 as usize][..];
+                let entry = index.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
+                let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), None)).get();
+                if slot.0 as usize == keys.len() {
+                    keys.push(bytes.slice_ref(key));
+                }
+                uses.push(slot);
+                Ok(())
+            })?;
+            runner.add(transaction, &uses[first_use..], setup)?;
+            use_ends.push(uses.len() as u32);
+            transactions.push((lane, bytes));
+            if uses.len() >= KEYS_PER_SLICE || declared_bytes > setup.layout.limits.slice_bytes {
+                break;
+            }
+        }
+        let missing = Vec::from_iter(keys.iter().map(|key| !setup.application.is_scope(key)));
+        let missing_count = missing.iter().filter(|&&is_missing| is_missing).count();
+        Ok(Slice {
+            facts: runner.facts,
+            first,
+            runners: vec![runner],
+            part_of: Vec::new(),
+            uses,
+            use_ends,
+            missing,
+            missing_count,
+            carried: Vec::new(),
+            lent_bytes: 0,
+            named_slots: keys.len(),
+            homes: Homes::Keys { keys, transactions },
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! A slice: some of the hub's transactions in a frame, and where its rows belong.
+//!
+//! Nearly every epoch is one slice, whose rows have come by their cells. That may have several
+//! [parts](super::parts). Later slices name their rows by key.
+
+mod loading;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_api::erased::Slot;
+use ledgerline_protocol::LaneId;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+
+use super::cells::{Cell, LateReturn, NO_SUCH_CELL, Row};
+use super::facts::Facts;
+use super::runner::{Cursor, Opened, Outcomes, Runner};
+use super::work::{CellNumbers, Work};
+use crate::Setup;
+
+pub(super) struct Slice {
+    pub facts: Facts,
+    /// How many of the epoch's transactions earlier slices have run.
+    pub first: usize,
+    /// One for each part, and the part of each transaction if there are several.
+    pub runners: Vec<Runner>,
+    part_of: Vec<u8>,
+    /// The slot of each key of each transaction, and where each transaction's end.
+    uses: Vec<Slot>,
+    use_ends: Vec<u32>,
+    /// The slots that are yet to get their rows. It is only as long as it needs to be.
+    missing: Vec<bool>,
+    pub missing_count: usize,
+    /// The slots to fill from earlier epochs.
+    pub carried: Vec<Carried>,
+    /// The size of the rows that it has been sent.
+    lent_bytes: usize,
+    /// The slots after so many are of rows that no transaction names.
+    named_slots: usize,
+    homes: Homes,
+}
+
+/// What each slot stands for.
+enum Homes {
+    Cells(CellNumbers, Vec<Place>),
+    /// Such a slice also has its own copy of each transaction, since some were not declared before.
+    Keys {
+        keys: Vec<Bytes>,
+        transactions: Vec<(LaneId, Bytes)>,
+    },
+}
+
+/// A part in the upper bits, and a slot there. For a row that every part has, it is an index among those.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Place(u32);
+
+impl Place {
+    const NOWHERE: Place = Place(u32::MAX);
+    const SLOT_BITS: u32 = 29;
+
+    #[inline]
+    fn new(part: u8, Slot(slot): Slot) -> Place {
+        assert!(slot >> Place::SLOT_BITS == 0, "an epoch has fewer keys");
+        Place(u32::from(part) << Place::SLOT_BITS | slot)
+    }
+
+    #[inline]
+    fn split(self) -> (usize, Slot) {
+        ((self.0 >> Place::SLOT_BITS) as usize, Slot(self.0 & ((1 << Place::SLOT_BITS) - 1)))
+    }
+}
+
+/// A slot whose row is as the hub left a cell in an earlier epoch.
+pub(super) struct Carried {
+    part: usize,
+    pub slot: Slot,
+    epochs_ago: u8,
+    range: usize,
+    cell: Cell,
+}
+
+impl Slice {
+    /// One of its transactions.
+    pub fn open<'a>(&'a self, transaction: usize, work: &'a Work) -> Result<Opened<'a>, Malformed> {
+        let Homes::Keys { transactions, .. } = &self.homes else { return work.open(transaction) };
+        let (lane, bytes) = &transactions[transaction];
+        Opened::read(*lane, &mut Reader(bytes))
+    }
+
+    /// How many of its transactions have run.
+    pub fn ran(&self) -> usize {
+        self.runners.iter().map(Runner::ran).sum()
+    }
+
+    /// Whether it has the newest row of each of its epoch's shared and passed cells.
+    pub fn has_all_cells(&self) -> bool {
+        matches!(self.homes, Homes::Cells(..)) && self.missing_count == 0
+    }
+
+    /// How many keys its transactions declare.
+    pub fn keys(&self) -> usize {
+        self.uses.len()
+    }
+
+    /// The slots of one of its transactions.
+    pub fn slots_of(&self, transaction: usize) -> &[Slot] {
+        let start = transaction.checked_sub(1).map_or(0, |before| self.use_ends[before]);
+        &self.uses[start as usize..self.use_ends[transaction] as usize]
+    }
+
+    pub fn is_missing(&self, slot: Slot) -> bool {
+        self.missing.get(slot.0 as usize) == Some(&true)
+    }
+
+    pub fn note_missing(&mut self, slot: Slot) {
+        self.missing.resize(self.missing.len().max(slot.0 as usize + 1), false);
+        self.missing[slot.0 as usize] = true;
+        self.missing_count += 1;
+    }
+
+    /// Gives a missing slot its row.
+    pub fn fill(&mut self, slot: Slot, row: Option<&[u8]>) {
+        self.runners[0].set_row(slot, row);
+        self.lent_bytes += row.map_or(0, <[u8]>::len);
+        self.missing[slot.0 as usize] = false;
+        self.missing_count -= 1;
+    }
+
+    /// Fills those of the carried slots whose epochs are among the `kept` slices, and leaves the others.
+    pub fn carry(&mut self, kept: &[Arc<Slice>]) -> Result<(), Malformed> {
+        let mut by_age = [None; 1 << u8::BITS];
+        for slice in kept {
+            let age = self.facts.epoch.0 - slice.facts.epoch.0;
+            by_age.get_mut(age as usize).into_iter().for_each(|place| *place = Some(&**slice));
+        }
+        let is_here = |it: &mut Carried| by_age[usize::from(it.epochs_ago)].is_some();
+        // Finding all rows first lets their loads from memory overlap.
+        let mut rows = Vec::with_capacity(self.carried.len());
+        for Carried { part, slot, epochs_ago, range, cell } in self.carried.extract_if(.., is_here)
+        {
+            let earlier: &Slice = by_age[usize::from(epochs_ago)].expect("it is here");
+            rows.push((part, slot, earlier.row_of(range, cell)?));
+        }
+        rows.into_iter().for_each(|(part, slot, row)| self.runners[part].set_row(slot, row));
+        Ok(())
+    }
+
+    /// The row that an epoch's only slice has left in a cell which it may write.
+    #[inline]
+    fn row_of(&self, range: usize, cell: Cell) -> Result<Row<'_>, Malformed> {
+        let Homes::Cells(cells, places) = &self.homes else { return Err(NO_SUCH_CELL) };
+        let (part, slot) = places[cells.get(range, cell)?].split();
+        Ok(self.runners.get(part).ok_or(NO_SUCH_CELL)?.frame().row(slot))
+    }
+
+    /// The outcomes of its transactions that have run, by lane, each with whether the lane has more.
+    pub fn outcomes(
+        &self,
+        lanes: &[(LaneId, Range<usize>)],
+        setup: &Setup,
+    ) -> Vec<(LaneId, Outcomes, bool)> {
+        let (first, end) = (self.first, self.first + self.ran());
+        let frames = || self.runners.iter().map(Runner::frame);
+        let all_bytes = self.lent_bytes + frames().map(|it| it.produced_bytes()).sum::<usize>();
+        let all_events = frames().map(|it| it.applied()).sum();
+        let mut cursors = Vec::from_iter(self.runners.iter().map(Cursor::new));
+        let lanes = lanes.iter().filter(|(_, own)| own.start < end && own.end > first);
+        let of_lane = |(lane, own): &(LaneId, Range<usize>)| {
+            let ran = own.start.max(first) - first..own.end.min(end) - first;
+            let parts = ran.map(|it| self.part_of.get(it).map_or(0, |&part| part.into()));
+            (
+                *lane,
+                Outcomes::of(&mut cursors, parts, (all_bytes, all_events), setup),
+                own.end > end,
+            )
+        };
+        lanes.map(of_lane).collect()
+    }
+
+    /// The rows that it has changed, for each range.
+    pub fn returns(&self, Setup { layout, .. }: &Setup) -> Vec<LateReturn<Vec<u8>>> {
+        let mut returns = vec![LateReturn::<Vec<u8>>::default(); layout.ranges().into()];
+        let frames = Vec::from_iter(self.runners.iter().map(Runner::frame));
+        let mut by_key = Vec::new();
+        match &self.homes {
+            Homes::Cells(cells, places) => {
+                let bytes: usize = frames.iter().map(|frame| frame.produced_bytes()).sum();
+                let usual_bytes = bytes * 2 / 3 / returns.len();
+                for (range, LateReturn { by_cell, .. }) in returns.iter_mut().enumerate() {
+                    by_cell.reserve(usual_bytes);
+                    for (cell, place) in places[cells.of_range(range)].iter().enumerate() {
+                        let (part, slot) = place.split();
+                        if let Some(frame) = frames.get(part).filter(|it| it.is_changed(slot)) {
+                            by_cell.put_count(cell);
+                            by_cell.put_optional(frame.row(slot));
+                        }
+                    }
+                }
+            }
+            Homes::Keys { keys, .. } => {
+                let all = keys.iter().map(|key| &key[..]).zip((0..).map(Slot));
+                by_key.extend(all.filter(|&(_, slot)| frames[0].is_changed(slot)));
+            }
+        }
+        let in_scopes = frames[0].changed_in_scopes().into_iter();
+        by_key.extend(in_scopes.filter(|(_, slot)| slot.0 as usize >= self.named_slots));
+        for (key, slot) in by_key {
+            let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
+            out.put_bytes(key);
+            out.put_optional(frames[0].row(slot));
+        }
+        returns
+    }
+}

@@ -1,0 +1,102 @@
+//! What the hub is given for an epoch: the lanes' transactions, and the ranges' cells.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_api::erased::slot_of;
+use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{LaneId, range_of_slot};
+
+use super::cells::{Cell, NO_SUCH_CELL};
+use super::runner::Opened;
+use crate::schemas::undeclared::ReceivedSchemas;
+
+/// All transactions that the hub has been passed in an epoch, in their serial order.
+#[derive(Default)]
+pub(super) struct Work {
+    pub pieces: Vec<(LaneId, Bytes)>,
+    /// Each transaction's piece, and where it starts there.
+    places: Vec<(u32, u32)>,
+    /// The lanes that have any, each with its own.
+    pub lanes: Vec<(LaneId, Range<usize>)>,
+    pub schemas: ReceivedSchemas,
+}
+
+impl Work {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Finds the transactions in the lanes' pieces. It gives `each` of them, with the reader of its mentions.
+    #[inline(always)]
+    pub fn read(
+        pieces: Vec<(LaneId, Bytes)>,
+        mut each: impl FnMut(Opened, &mut Reader) -> Result<(), Malformed>,
+    ) -> Result<Work, Malformed> {
+        let mut work = Work::default();
+        for (index, (lane, piece)) in (0..).zip(&pieces) {
+            let (mut reader, first) = (Reader(piece), work.len());
+            while !reader.is_empty() {
+                work.places.push((index, (piece.len() - reader.0.len()) as u32));
+                each(Opened::read(*lane, &mut reader)?, &mut reader)?;
+            }
+            let end = work.len();
+            match work.lanes.last_mut().filter(|(last, _)| last == lane) {
+                Some((_, own)) => own.end = end,
+                None => work.lanes.extend((first < end).then_some((*lane, first..end))),
+            }
+        }
+        Ok(Work { pieces, ..work })
+    }
+
+    /// A transaction's lane, and bytes that begin with it.
+    pub fn get(&self, transaction: usize) -> (LaneId, Bytes) {
+        let (piece, start) = self.places[transaction];
+        let (lane, piece) = &self.pieces[piece as usize];
+        (*lane, piece.slice(start as usize..))
+    }
+
+    pub fn open(&self, transaction: usize) -> Result<Opened<'_>, Malformed> {
+        let (piece, start) = self.places[transaction];
+        let (lane, piece) = &self.pieces[piece as usize];
+        Opened::read(*lane, &mut Reader(&piece[start as usize..]))
+    }
+}
+
+/// Numbers the cells of all ranges in one run.
+pub(super) struct CellNumbers {
+    /// Where each range's begin, and where the last one's end.
+    starts: Vec<usize>,
+}
+
+impl CellNumbers {
+    /// Each supply begins with its range's count of cells. An epoch has no more than it has `keys`.
+    pub fn of(supplies: &[Bytes], keys: usize) -> Result<CellNumbers, Malformed> {
+        let (mut starts, mut end) = (vec![0], 0);
+        for supply in supplies {
+            end += Reader(supply).number::<u32>()? as usize;
+            starts.push(end);
+        }
+        (end <= keys).then_some(CellNumbers { starts }).ok_or(NO_SUCH_CELL)
+    }
+
+    pub fn len(&self) -> usize {
+        self.starts[self.starts.len() - 1]
+    }
+
+    #[inline]
+    pub fn of_range(&self, range: usize) -> Range<usize> {
+        self.starts[range]..self.starts[range + 1]
+    }
+
+    #[inline]
+    pub fn get(&self, range: usize, cell: Cell) -> Result<usize, Malformed> {
+        self.of_range(range).nth(cell as usize).ok_or(NO_SUCH_CELL)
+    }
+
+    /// The number of a cell of this key's range.
+    #[inline]
+    pub fn for_key(&self, key: &[u8], cell: Cell) -> Result<usize, Malformed> {
+        self.get(range_of_slot(slot_of(key), self.starts.len() as u16 - 1).0.into(), cell)
+    }
+}

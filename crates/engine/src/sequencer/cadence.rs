@@ -10,6 +10,9 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(30);
 /// Epochs begin so that about this many are on their way through the order log.
 const EPOCHS_BEING_ORDERED: u32 = 3;
 
+/// With the hub, epochs begin so that about this many are lent at once.
+const LENT_EPOCHS_IN_USE: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct Cadence {
     /// From lending rows to having them back, divided by how many epochs may be out at once.
@@ -26,7 +29,9 @@ impl Cadence {
             |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
         // On one shard an epoch costs no messages, so a little queue is cheaper than larger epochs.
         let forwarding = if shards == 1 { 3 } else { 2 };
-        let side_by_side = if trace.forwards_rows { forwarding } else { trace.lent_epochs.max(1) };
+        // The rest of the hub's window is for epochs that take longer than usual, and for full batches.
+        let lent = trace.lent_epochs.clamp(1, LENT_EPOCHS_IN_USE);
+        let side_by_side = if trace.forwards_rows { forwarding } else { lent };
         let round_trip = between(trace.lent, trace.returned);
         blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
         // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.

@@ -1,7 +1,7 @@
 # The new data path: its rules and interfaces
 
-This entry fixes the design before the code, so that the scheduler, the storage and SQL can be built side by side. **None of it is
-built or measured yet,** except where a figure names its source. A later measurement may overturn any part, in an entry of its own.
+This entry fixed the design before the code, so that the scheduler, the storage and SQL could be built side by side. [hub](hub.md) has
+the scheduler's measurements. What is marked *not built* is still only a design.
 
 ## The problem
 
@@ -14,15 +14,15 @@ recovery, replicas, scopes, reads or strings, and this entry says how those fit.
 
 | step | from, to | what happens |
 | --- | --- | --- |
-| keys | lane, owners | A batch is cut into *chunks* of at most 2,048 events, which are declared in parallel. Keys travel in flat arrays, one for each range and table. |
+| keys | lane, owners | A batch is cut into *chunks* of at most 2,048 events, which are declared in parallel. Keys travel in flat arrays, one for each chunk and range. |
 | loan | owners, lane | Each key gets a *cell*: its row, or its place at the hub. |
 | work | lane and owners, hub | A chunk runs its events that have all their rows, and passes the others on. Owners send the shared rows that the hub lacks. |
 | early return | lane, owners | The rows that the chunk has changed go back at once. |
 | outcomes | hub, lane | The lane logs its receipt, and answers. |
 | late return | hub, owners | The owner *settles* the epoch: it stores both returns. Epochs settle in order. |
 
-An owner lends epoch *e* once *e* − W has settled. The *window* W is a number of the layout. The hub is a role of one shard, which the
-layout names, so that shard's replicas replicate it.
+An owner lends epoch *e* once *e* − W has settled. The *window* W is a number of the layout. The hub is a role of shard 0,
+so that shard's replicas replicate it.
 
 Chunks, ranges and W follow from the log and the layout. Threads do not: one job may take several chunks or ranges, so a light load
 wakes few threads and changes no payload.
@@ -39,7 +39,8 @@ Otherwise it is shared. Earlier readers never matter, as they have their copies.
 | where marks are kept | why not, or why |
 | --- | --- |
 | Beside each row, as in the prototype | An absent or cold key needs a record just for its mark. Storage would have to know the scheduler, and 82 million rows would take 650 MB more. |
-| **In a small table for each range, whose entries leave with their epoch** | Chosen. At 5,000,000 events/s a range's table has about 11,000 entries, and fits the second-level cache. It needs no row, so marking overlaps a read from disk. The guess is 10 to 15 ns more for each key. |
+| In one table for each range, whose entries leave with their epoch | Built first. It was to fit the second-level cache, but a range moves between cores. |
+| **In flat lists for each range and epoch** | Chosen. It needs no row, so marking overlaps a read from disk. |
 
 **A checkpoint empties the window.** The epoch after it is lent only once it has settled, and then no marks and no rows at the hub
 remain. So a replica that has just restored is in the state of one that ran on, and a checkpoint holds nothing of the scheduler. The price is
@@ -47,17 +48,15 @@ one round trip every 10 s. Saving the marks instead would put the scheduler into
 
 ## Scopes, searches and pages
 
-Scopes are marked like intention locks, on three levels: table, parent and row. A named row marks its parent and table only as
-*touched*, which conflicts with a scope there and with nothing else. A table's scope is sent to every range.
+Every event with a scope runs on the hub. A parent's scope is a key of its rows' range, and every range learns of a table's. A named row
+is *withheld* if the window may write it through a scope, or if its epoch has a scope over it and may write it. The hub asks for such rows as it does for look-ups.
 
-- **A scope that is private by the rule above** runs in its lane. Its owner answers look-ups from what is stored. That cannot change
-  meanwhile: no earlier epoch that is unsettled writes there, and no later one settles first.
 - **The hub's look-ups** in epoch *e* are answered once *e* − 1 has settled. Answering sooner, under an overlay, would give the right rows, but
-  the answer's bytes would depend on timing, and replicas would disagree. The hub keeps what it has learnt of a scope for as long as
-  all its writers stay at the hub, so a busy parent needs no round trip.
-- **A parent's loan** carries its last few rows, since most scopes are appends.
-- **A look-up on the running shard is a call,** and no message. If the row is cold, the frame waits. That is not a miss, so what it asks of other
-  shards does not depend on this replica's memory.
+  the answer's bytes would depend on timing, and replicas would disagree. So an epoch with look-ups has a serial round trip, as with the planner.
+- *Not built:* **a scope that is private by the rule above** could run in its lane, as its owner's rows cannot change meanwhile. The hub could keep what
+  it has learnt of a scope while all its writers stay at the hub. A parent's loan could carry its last few rows.
+- *Not built:* **a look-up on the running shard could be a call,** and no message. If the row is cold, the frame would wait. That is not a miss, so what it asks of other
+  shards would not depend on this replica's memory.
 - **A page** is cut by its owner once the epoch before it has settled.
 
 ## Whatever is unusual goes to the hub
@@ -68,10 +67,10 @@ it does look-ups.
 
 ## The hub's threads
 
-Frames take turns on the hub's threads: one prepares epoch *e* + 1 while another applies *e*. Rows pass between them in the decoded
-form, which is bytes, so nothing of the application's needs `Send`. In a trial on the old engine, data from another core cost at most 30 ns an event.
+Frames take turns: several are loaded side by side while one is applied, and the thread that ends a turn goes on with the next. Rows pass
+between them in their stored form.
 
-When applying takes most of an epoch, the hub joins its events into groups by their slots, and gives groups to several threads. Outcomes
+When a frame has to wait for its turn, the hub joins its events into groups by their rows, and gives the groups to up to four threads. Outcomes
 and cells have fixed places, so that choice is each replica's own.
 
 ## Receipts
@@ -82,12 +81,12 @@ writes, at the owners, which would cost a receipt one more hop. A new batch vers
 - **Reads were to be left out,** as they follow from the rows. That [gave a wrong answer](results.md#receipts), so they stay.
 - **Outcomes are summed as frames,** each seeded by its position, and not chained as JSON. So chunks hash in parallel, and a result need not be rendered until it is fetched.
 
-An older batch gets its old digest, as if no read had been deferred. If that differs, and the batch has a read that could have been
-deferred, only `Digest::names` is compared. The archives `b4edeaf4-desk-*` have such batches.
+An older batch gets its old digest. If that differs, and the batch has a read that either scheduler could have deferred, only `Digest::names` is
+compared. Which reads the hub defers follows from the log, the layout and `Limits`.
 
 ## Running a batch while it commits
 
-Only a committed epoch settles. So undoing a batch that lost to a rival means dropping the marks, frames and hub cells of its epoch and the
+*Not built.* Only a committed epoch settles. So undoing a batch that lost to a rival means dropping the marks, frames and hub cells of its epoch and the
 later ones, and no stored row. A payload's name gains a digest of the batches that it assumes. Declaring early comes first, since it needs none of this.
 
 ## The interfaces

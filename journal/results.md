@@ -46,6 +46,9 @@ left alone too.
 Skimming one event in 64 would be free, but misses a rare variant, which is what samples are for. It still reads every event. It finds quotes 64 bytes
 at a time, hashes a name once, and looks a value up in one probe. In a loop over Tallyway's events that took it from 148 ns to 77, on a busy machine.
 
+That was not enough: with the poison guard it was still 240 ns in a profile of the real process. So it now keeps a tree of the spellings that it has met,
+and an event that fits one has only its strings looked up. The loop then took 63 to 65 ns, beside 239 to 249 for the first skimmer, on a still busier machine.
+
 ## Writing past the page cache
 
 One thread appended 400 MB in files of 32 MiB, with a sync after each write, on a virtual machine with ext4. Other work kept the machine busy.
@@ -73,3 +76,23 @@ only from 8 KiB on. Everything else is copied, as is all in a cluster, where the
 
 At 200,000 events/s in batches of 60 ms, the whole process wrote 241 bytes an event. It was 332 at 250,000/s in batches too small to borrow, and 277 before this entry, when
 everything was compressed twice. Each is one run.
+
+## Single posts and point reads
+
+With 2,000 connections, the engine's thread spent 14 µs on a single post and 7 on a point read, in a dozen ordered maps and in waking each client's task. So no
+number of cores could have helped. Once 128 are under way, the gateway now lets a request wait about a millisecond, and sends up to 64 keyless posts, or 32 reads, as one.
+One layer of the router went too, and a connection no longer polls what all connections share at each request.
+
+| closed loop, on three cores of a very busy machine, three turns | before: a second; µs each | after |
+| --- | --- | --- |
+| posts | 19,300, 16,500, 15,700; 90, 92, 88 | 32,800, 34,800, 18,800; 74, 59, 63 |
+| reads | 28,700, 21,700, 15,800; 59, 62, 67 | 39,900, 37,600, 27,400; 50, 41, 44 |
+
+The last turn ran under `perf`. Posts with an `Idempotency-Key` still go one by one, as the key chooses the lane and is remembered by itself. What is left is nearly all in the I/O
+threads: 20 µs in the kernel, and about as much in hyper, axum and their allocations.
+
+## The load generator and `verify`
+
+`bench` drew, compressed and parsed on one thread each. It now has a crew of those for each million events a second. Drawing ahead of the schedule was rejected, since
+it would have taken a millisecond or two off every latency, against the versions that it is compared with. `verify`'s serial thread took 720 ns an event on a busy machine, mostly
+in look-ups of two dependent cache misses. Its tables now hold rows in place, so that one touch fetches each.

@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::{EventPayload, StreamId};
 use ledgerline_protocol::codec::Reader;
-use ledgerline_protocol::results::{CompactWriter, EventResult};
+use ledgerline_protocol::results::{CompactWriter, EventResult, ResultRenderer};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{ChunkBuilder, Epoch, LaneId, OutputRecord, Partition, Results};
 use rand::rngs::SmallRng;
@@ -106,6 +106,37 @@ fn compact_results_are_served_as_if_they_had_been_rendered_at_once() {
                 assert_eq!(Results::decode_all(&file.into()), Ok(vec![results]));
             }
         }
+    }
+}
+
+#[test]
+fn a_result_that_is_written_over_the_last_is_the_same_as_one_written_anew() {
+    let (mut random, mut renderer) = (SmallRng::seed_from_u64(3), ResultRenderer::default());
+    let mut result =
+        EventResult { offset: None, epoch: Epoch(9), position: 0, id: None, members: b"" };
+    for _ in 0..50_000 {
+        let (ids, offsets) =
+            ([&b"a,"[..], b"19", b"\"\n", b"", UUID], [-3, 0, 95, 990, i64::MAX - 9]);
+        match random.random_range(0..60) {
+            0 => result.offset = None,
+            1 => result.offset = offsets.choose(&mut random).copied(),
+            2 => result.position = *[0, 95, 999_990, usize::MAX - 9].choose(&mut random).unwrap(),
+            3 => result.epoch = Epoch(random.random_range(8..12)),
+            4 => result.id = None,
+            5..15 => result.id = ids.choose(&mut random).copied(),
+            15..25 => {
+                result.members = &br#""status":"applied","a":19"#[..random.random_range(0..25)]
+            }
+            _ => {}
+        }
+        result.offset = result.offset.map(|offset| offset.wrapping_add(1));
+        result.position = result.position.wrapping_add(1);
+        let mut anew = Vec::new();
+        result.write(&mut anew);
+        assert_eq!(
+            renderer.render(&result).escape_ascii().to_string(),
+            anew.escape_ascii().to_string()
+        );
     }
 }
 

@@ -264,7 +264,7 @@ impl Batch<'_> {
     /// check the deltas of an uncompressed batch. Java's consumer trusts the deltas, and with wrong
     /// ones drops records, even of later batches, depending on where its fetches end. So deltas
     /// count only where compaction has left gaps. There, like Java, we drop a record that goes back.
-    #[inline]
+    #[inline(always)]
     fn number<'r>(
         &self,
         (record, is_unusual): Parsed<'r>,
@@ -285,7 +285,7 @@ impl Batch<'_> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn read_size(decoder: &mut Decoder, input: &[u8], cursor: &mut Cursor) -> Result<usize, Flaw> {
     let mut count = 0;
     let size = varint::read(|| {

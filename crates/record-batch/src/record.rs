@@ -68,7 +68,7 @@ impl<'a> Record<'a> {
 pub(super) type Parsed<'a> = (Record<'a>, bool);
 
 /// Parses what follows a record's size.
-#[inline]
+#[inline(always)]
 pub(super) fn parse(body: &[u8]) -> Result<Parsed<'_>, Flaw> {
     let mut fields = Fields { source: body, is_unusual: false };
     let (timestamp_delta_ms, offset) = fields.deltas()?;

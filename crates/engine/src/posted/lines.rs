@@ -1,7 +1,7 @@
 //! The results of posted events, as the lines of their requests' answers.
 
 use ledgerline_protocol::Spillable;
-use ledgerline_protocol::results::EventResult;
+use ledgerline_protocol::results::{EventResult, ResultRenderer};
 
 const USUAL_LINE_BYTES: usize = 128;
 
@@ -19,13 +19,20 @@ pub(crate) struct Lines<'a> {
     text: Vec<u8>,
     /// Each passage in `text`: its count of lines, and where it ends.
     passages: Vec<(u16, usize)>,
+    renderer: ResultRenderer,
 }
 
 impl<'a> Lines<'a> {
     pub fn new(pieces: &'a [u16]) -> Lines<'a> {
         let count: usize = pieces.iter().copied().map(usize::from).sum();
         let text = Vec::with_capacity(count * USUAL_LINE_BYTES);
-        Lines { pieces: pieces.iter(), left: 0, text, passages: Vec::new() }
+        Lines {
+            pieces: pieces.iter(),
+            left: 0,
+            text,
+            passages: Vec::new(),
+            renderer: Default::default(),
+        }
     }
 
     #[inline]
@@ -37,7 +44,7 @@ impl<'a> Lines<'a> {
             self.left =
                 *self.pieces.next().expect("a batch's pieces are checked to match its runs");
         }
-        result.write(&mut self.text);
+        self.text.extend_from_slice(self.renderer.render(result));
         self.text.push(b'\n');
         self.left -= 1;
         let passage = self.passages.last_mut().expect("one was begun");

@@ -71,6 +71,82 @@ impl EventResult<'_> {
     }
 }
 
+/// Renders results as [`EventResult::write`] does. One that follows the last differs from it only in
+/// a few digits, its id and its members, so only those are written.
+#[derive(Default)]
+pub struct ResultRenderer {
+    json: Vec<u8>,
+    /// That of a result which could be written over `json`.
+    next: Option<Head>,
+    /// Where the offset, the position and the id end.
+    ends: [usize; 3],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Head {
+    offset: Option<i64>,
+    epoch: Epoch,
+    position: usize,
+    id_bytes: usize,
+}
+
+impl ResultRenderer {
+    /// The result as JSON.
+    #[inline]
+    pub fn render(&mut self, result: &EventResult) -> &[u8] {
+        let EventResult { offset, epoch, position, id, members } = *result;
+        let plain_id = id.filter(|id| !needs_escapes(id));
+        let head = plain_id.map(|id| Head { offset, epoch, position, id_bytes: id.len() });
+        let (json, [offset_end, position_end, id_end]) = (&mut self.json, self.ends);
+        if let Some(id) = plain_id
+            && head == self.next
+            && (offset.is_none() || add_one(&mut json[..offset_end]))
+            && add_one(&mut json[..position_end])
+        {
+            json[id_end - id.len()..id_end].copy_from_slice(id);
+            json.truncate(id_end + br#"","#.len());
+            json.extend_from_slice(members);
+            json.push(b'}');
+        } else {
+            self.render_anew(result);
+        }
+        self.next =
+            head.filter(|_| offset.is_none_or(|it| (0..i64::MAX).contains(&it))).and_then(|head| {
+                Some(Head {
+                    offset: offset.map(|it| it + 1),
+                    position: position.checked_add(1)?,
+                    ..head
+                })
+            });
+        &self.json
+    }
+
+    fn render_anew(&mut self, result: &EventResult) {
+        self.json.clear();
+        result.write(&mut self.json);
+        let offset_end = memchr::memchr(b',', &self.json).unwrap_or_default();
+        let id_end = self.json.len() - result.members.len() - br#"",}"#.len();
+        let id_at = id_end.saturating_sub(result.id.map_or(0, <[u8]>::len));
+        self.ends = [offset_end, id_at.saturating_sub(br#","id":""#.len()), id_end];
+    }
+}
+
+/// Raises the number that ends this text. Returns false, and leaves it garbled, if that needs another digit.
+#[inline(always)]
+fn add_one(text: &mut [u8]) -> bool {
+    for digit in text.iter_mut().rev() {
+        match *digit {
+            b'0'..=b'8' => {
+                *digit += 1;
+                return true;
+            }
+            b'9' => *digit = b'0',
+            _ => break,
+        }
+    }
+    false
+}
+
 /// The result within a posted event's record. A ledger that publishes nothing keeps bare results.
 pub(super) fn result_in(record: &[u8]) -> &[u8] {
     let rest = record.strip_prefix(EVENT).and_then(|rest| rest.strip_suffix(b"}"));
@@ -78,11 +154,15 @@ pub(super) fn result_in(record: &[u8]) -> &[u8] {
     result.map_or(record, |result| &result[RESULT.len()..])
 }
 
+#[inline(always)]
+fn needs_escapes(text: &[u8]) -> bool {
+    // Folding, unlike stopping at the first find, lets the compiler look at many bytes at once.
+    text.iter().fold(false, |any, &byte| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\'))
+}
+
 #[inline]
 fn write_string(json: &mut Vec<u8>, text: &[u8]) {
-    // Folding, unlike stopping at the first find, lets the compiler look at many bytes at once.
-    let needs_escapes = |any, &byte: &u8| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\');
-    if text.iter().fold(false, needs_escapes) {
+    if needs_escapes(text) {
         serde_json::to_writer(json, &String::from_utf8_lossy(text)).expect("memory takes it");
     } else {
         json.push(b'"');

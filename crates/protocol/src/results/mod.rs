@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use self::compact::Compact;
 pub use self::compact::CompactWriter;
-pub use self::json::EventResult;
+pub use self::json::{EventResult, ResultRenderer};
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, Partition, Spillable};
 
@@ -127,14 +127,18 @@ impl Results {
                 return Ok(());
             };
             let (has_keys, mut json) = (compact.is_topic, Vec::new());
+            let mut renderer = ResultRenderer::default();
             compact.read(|result, event| {
-                json.clear();
-                match event {
-                    Some(event) => result.write_with(event, &mut json),
-                    None => result.write(&mut json),
-                }
+                let value = match event {
+                    None => renderer.render(result),
+                    Some(event) => {
+                        json.clear();
+                        result.write_with(event, &mut json);
+                        &json
+                    }
+                };
                 let key = result.id.filter(|_| has_keys);
-                visit(OutputRecord { key, value: Some(&json), raw_headers: &[] });
+                visit(OutputRecord { key, value: Some(value), raw_headers: &[] });
             })
         })
     }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32};
 use ledgerline_api::{Fields, Token};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::patterns::{Gap, Patterns};
 use super::quotes::Quotes;
 
 const MOST_NAMES: usize = 512;
@@ -39,6 +40,8 @@ pub(super) struct Kinds {
     counts: Box<[AtomicU8; MOST_NAMES]>,
     /// Each value lies in the first vacant cell from the one that its hash names.
     values: Box<[[AtomicU32; MOST_VALUES]]>,
+    /// Of events that had no new feature.
+    patterns: Patterns,
 }
 
 impl Kinds {
@@ -48,19 +51,49 @@ impl Kinds {
             names: Box::new(std::array::from_fn(vacant)),
             counts: Box::new([const { AtomicU8::new(0) }; _]),
             values: (0..MOST_NAMES).map(|_| std::array::from_fn(vacant)).collect(),
+            patterns: Patterns::default(),
         }
     }
 
     /// Whether [`learn`](Self::learn) would find a new feature in this event.
     #[inline]
     pub fn is_new(&self, event: &[u8]) -> bool {
+        let is_known = |name, text: &[u8]| self.vacancy_for(name, Value::Text(text)).is_none();
+        match Format::of(event) {
+            Format::Own(value) => self.vacancy_for(NO_NAME, value).is_some(),
+            Format::Json(json) if self.patterns.fit(json, is_known) => false,
+            _ => self.has_new_feature(event),
+        }
+    }
+
+    #[inline(never)]
+    fn has_new_feature(&self, event: &[u8]) -> bool {
         let mut is_new = false;
         for_each_feature(
             event,
             #[inline(always)]
             |name, value| is_new |= self.vacancy_for(name, value).is_some(),
         );
+        if let Format::Json(json) = Format::of(event)
+            && !is_new
+            && self.patterns.may_take(json)
+        {
+            self.add_pattern(json);
+        }
         is_new
+    }
+
+    #[cold]
+    fn add_pattern(&self, json: &[u8]) {
+        let mut gaps = Vec::new();
+        of_json(json, |name, value, at| {
+            gaps.push(match value {
+                Value::Text(_) => (at, Gap::Text(name)),
+                Value::Type(b'0') => (at, Gap::Number),
+                Value::Type(_) => (at + 1, Gap::Other),
+            })
+        });
+        self.patterns.add(json, gaps);
     }
 
     /// Adds the event's features, and returns the members that had a new one. Callers must take turns.
@@ -124,43 +157,55 @@ impl Value<'_> {
     }
 }
 
-/// Visits each value with the hash of its member's name.
-#[inline(always)]
-fn for_each_feature(event: &[u8], mut visit: impl FnMut(u32, Value)) {
-    match (Fields::of(event), event.trim_ascii_start()) {
-        (Some(fields), _) => of_fields(fields, visit),
-        (None, json @ [b'{' | b'[' | b'"', ..]) => of_json(json, visit),
-        // A format of the application's own usually begins with the event's kind.
-        (None, _) => visit(NO_NAME, Value::Type(event.first().copied().unwrap_or_default())),
-    }
+enum Format<'a> {
+    Fields(Fields<'a>),
+    Json(&'a [u8]),
+    /// A format of the application's own usually begins with the event's kind.
+    Own(Value<'a>),
 }
 
-/// It only skims from quote to quote, since the application parses the event anyway.
-#[inline(always)]
-fn of_json(json: &[u8], mut visit: impl FnMut(u32, Value)) {
-    let (mut quotes, mut name) = (Quotes::new(json), NO_NAME);
-    while let Some(open) = quotes.next()
-        && let Some(close) = quotes.next()
-    {
-        let text = &json[open.wrapping_add(1)..close];
-        let first = match json[close..] {
-            [_, b':', first @ b'!'..=u8::MAX, ..] => Some(first),
-            [_, b',' | b'}', ..] => None,
-            _ => json[close + 1..].trim_ascii_start().strip_prefix(b":").map(first_of_value),
-        };
-        let Some(first) = first else {
-            visit(name, Value::Text(text));
-            continue;
-        };
-        name = hash(text);
-        if first != b'"' {
-            visit(name, Value::Type(if first.is_ascii_digit() { b'0' } else { first }));
+impl<'a> Format<'a> {
+    #[inline(always)]
+    fn of(event: &'a [u8]) -> Format<'a> {
+        match (Fields::of(event), event.trim_ascii_start()) {
+            (Some(fields), _) => Format::Fields(fields),
+            (None, json @ [b'{' | b'[' | b'"', ..]) => Format::Json(json),
+            (None, _) => Format::Own(Value::Type(event.first().copied().unwrap_or_default())),
         }
     }
 }
 
-fn first_of_value(json: &[u8]) -> u8 {
-    json.trim_ascii_start().first().copied().unwrap_or_default()
+/// Visits each value with the hash of its member's name.
+#[inline(always)]
+fn for_each_feature(event: &[u8], mut visit: impl FnMut(u32, Value)) {
+    match Format::of(event) {
+        Format::Fields(fields) => of_fields(fields, visit),
+        Format::Json(json) => of_json(json, |name, value, _| visit(name, value)),
+        Format::Own(value) => visit(NO_NAME, value),
+    }
+}
+
+/// It only skims from quote to quote, since the application parses the event anyway. Each value
+/// also comes with where it begins, which for a string is after its quote.
+#[inline(always)]
+fn of_json(json: &[u8], mut visit: impl FnMut(u32, Value, usize)) {
+    let (mut quotes, mut name) = (Quotes::new(json), NO_NAME);
+    while let Some(open) = quotes.next()
+        && let Some(close) = quotes.next()
+    {
+        let text = &json[open + 1..close];
+        let Some(value) = json[close + 1..].trim_ascii_start().strip_prefix(b":") else {
+            visit(name, Value::Text(text), open + 1);
+            continue;
+        };
+        name = hash(text);
+        let value = value.trim_ascii_start();
+        match *value {
+            [] | [b'"', ..] => {}
+            [b'0'..=b'9', ..] => visit(name, Value::Type(b'0'), json.len() - value.len()),
+            [first, ..] => visit(name, Value::Type(first), json.len() - value.len()),
+        }
+    }
 }
 
 fn of_fields(mut fields: Fields, mut visit: impl FnMut(u32, Value)) {
@@ -209,6 +254,41 @@ mod tests {
             assert!(kinds.is_new(&first) && !kinds.learn(&first).is_empty(), "{rest}");
             assert!(!kinds.is_new(&second), "{rest}");
         }
+    }
+
+    #[test]
+    fn no_pattern_hides_a_feature_that_skimming_finds() {
+        use rand::{RngExt, SeedableRng};
+        let usual: [&[u8]; 4] = [
+            br#"{"id":"a1","time":1798761600000,"a_name_longer_than_a_window":"USD","fx":{"rate":-1.5}}"#,
+            br#"{"id":"a1","time":null,"tags":["x","y"], "on" : true,"n":7}"#,
+            br#"{"id":"a1","x":"y"}"#,
+            br#""x""#,
+        ];
+        let (mut random, mut fitting) = (rand::rngs::SmallRng::seed_from_u64(1), 0);
+        for _ in 0..200 {
+            let kinds = Kinds::new();
+            usual.iter().for_each(|event| _ = (kinds.learn(event), kinds.is_new(event)));
+            for _ in 0..500 {
+                let mut event = usual[random.random_range(0..usual.len())].to_vec();
+                for _ in 0..random.random_range(1..3) {
+                    let (at, bytes) = (random.random_range(1..event.len()), b"\"\\:, {1xy-\0");
+                    let new =
+                        random.random_bool(0.7).then(|| bytes[random.random_range(0..bytes.len())]);
+                    let replaced = usize::from(new.is_none() || random.random())
+                        * usize::from(event.len() > 2);
+                    event.splice(at..at + replaced, new);
+                }
+                fitting += usize::from(kinds.patterns.fit(&event, |_, _| true));
+                assert_eq!(
+                    kinds.is_new(&event),
+                    kinds.has_new_feature(&event),
+                    "{}",
+                    event.escape_ascii()
+                );
+            }
+        }
+        assert!(fitting > 10_000, "{fitting}");
     }
 
     #[test]

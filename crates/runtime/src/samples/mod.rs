@@ -11,6 +11,7 @@ mod adoption;
 mod conduct;
 mod events;
 mod kinds;
+mod patterns;
 mod quotes;
 
 use std::collections::BTreeMap;

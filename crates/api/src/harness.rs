@@ -101,7 +101,8 @@ impl Run {
 
 impl Harness {
     /// A ledger with empty tables, at the start of the year 2030.
-    pub fn new(application: Application) -> Self {
+    pub fn new(mut application: Application) -> Self {
+        application.read_back_everything();
         let (rows, deadlines, timers, declaration, effects, captured) = Default::default();
         Self {
             application,

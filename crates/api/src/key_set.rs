@@ -14,7 +14,7 @@ use crate::packed::PackedKeys;
 use crate::stored::{PADDING_BYTES, Padded};
 use crate::transaction::Use;
 use crate::writes::Writes;
-use crate::{Record, Rejection, Table, stored};
+use crate::{Record, Rejection, Table, short, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
 const SCANNED_KEYS: usize = 16;
@@ -84,20 +84,25 @@ impl KeySet {
     }
 
     /// Adds the keys at the front of a packed event. Returns their places among all keys, and where
-    /// they end in the event.
-    #[inline]
-    pub fn add_packed(&mut self, packed: &[u8]) -> (Range<usize>, usize) {
+    /// they end in the event. `each` is shown every key.
+    #[inline(always)]
+    pub fn add_packed(
+        &mut self,
+        packed: &[u8],
+        mut each: impl FnMut(&[u8]),
+    ) -> (Range<usize>, usize) {
         let (first, mut keys) = (self.all.len(), PackedKeys(packed));
         let packed_end = u32::try_from(self.bytes.len() + packed.len());
         let packed_end = packed_end.expect("a frame holds under 4 GiB");
         while let Some((key, access)) = keys.next_with_access() {
+            each(key);
             let end = packed_end.wrapping_sub(keys.0.len() as u32);
             let place = KeyPlace { start: end.wrapping_sub(key.len() as u32), end };
             self.all.push(Key { table: table_of(key), access, place });
         }
         let key_bytes = packed.len() - keys.0.len();
         self.bytes.extend_from_slice(&packed[..key_bytes]);
-        self.bytes.extend_from_slice(&[0; PADDING_BYTES]);
+        short::append_array(&mut self.bytes, [0; PADDING_BYTES]);
         (first..self.all.len(), key_bytes)
     }
 
@@ -197,9 +202,21 @@ impl KeySet {
         if self.len() > SCANNED_KEYS || schema.is_ordered() {
             return self.look_up(schema, key);
         }
-        let table = schema.id();
-        let matches = |it: &Key| it.table == table && stored::equals(key, it.padded(&self.bytes));
-        self.keys().iter().position(matches)
+        Some(self.find_among_few(schema.id(), key)?.0)
+    }
+
+    /// The same with its rights, in an unordered table. It finds none if there are many keys.
+    #[inline(always)]
+    pub fn find_among_few(&self, table: TableId, key: &impl Record) -> Option<(usize, Access)> {
+        let keys = Some(self.keys()).filter(|keys| keys.len() <= SCANNED_KEYS)?;
+        let mut index = 0_usize;
+        for known in keys {
+            if known.table == table && stored::equals(key, known.padded(&self.bytes)) {
+                return Some((index, known.access));
+            }
+            index = index.wrapping_add(1);
+        }
+        None
     }
 
     #[inline(never)]
@@ -269,8 +286,34 @@ impl KeySet {
         self.len() - 1
     }
 
+    /// As [`add`](Self::add), for the usual kind of key. It says whether it could.
+    #[inline(always)]
+    pub fn add_plain<K: Record, R: Record>(
+        &mut self,
+        tables: &[TableSchema],
+        (name_hash, key): (u64, &K),
+        access: Access,
+    ) -> bool {
+        let schema = TableSchema::unordered::<K, R>(tables, name_hash);
+        let Some(schema) = schema.filter(|schema| !schema.is_placed() && self.len() < SCANNED_KEYS)
+        else {
+            return false;
+        };
+        if let Some((index, _)) = self.find_among_few(schema.id(), key) {
+            self.grant(index, access);
+            return true;
+        }
+        let start = self.begin_key();
+        let is_stored = schema.append_plain_key(key, &mut self.bytes);
+        match is_stored {
+            true => self.end_key(schema.id(), access, start),
+            false => self.bytes.truncate(start),
+        }
+        is_stored
+    }
+
     /// Takes in a key, or adds to its rights if it is here already.
-    #[inline]
+    #[inline(never)]
     pub fn add<K: Record, R: Record>(
         &mut self,
         tables: &[TableSchema],
@@ -293,19 +336,30 @@ impl KeySet {
         access: Access,
         append: impl FnOnce(&mut Vec<u8>) -> Result<(), Rejection>,
     ) -> Result<(), Rejection> {
-        if self.unextended.is_none() {
-            self.begin_extending();
-        }
-        let start = self.bytes.len();
+        let start = self.begin_key();
         append(&mut self.bytes).inspect_err(|_| self.bytes.truncate(start))?;
-        let end = u32::try_from(self.bytes.len()).expect("a frame holds under 4 GiB");
-        self.bytes.extend_from_slice(&[0; PADDING_BYTES]);
-        self.all.push(Key { table, access, place: KeyPlace { start: start as u32, end } });
-        self.selected.end = self.all.len();
+        self.end_key(table, access, start);
         if self.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
         Ok(())
+    }
+
+    /// Returns where the next key's bytes go.
+    #[inline(always)]
+    fn begin_key(&mut self) -> usize {
+        if self.unextended.is_none() {
+            self.begin_extending();
+        }
+        self.bytes.len()
+    }
+
+    #[inline(always)]
+    fn end_key(&mut self, table: TableId, access: Access, start: usize) {
+        let end = u32::try_from(self.bytes.len()).expect("a frame holds under 4 GiB");
+        short::append_array(&mut self.bytes, [0; PADDING_BYTES]);
+        self.all.push(Key { table, access, place: KeyPlace { start: start as u32, end } });
+        self.selected.end = self.all.len();
     }
 
     /// Makes the selected keys the last ones.
@@ -339,12 +393,23 @@ impl KeySet {
 
     /// Gives the keys their positions.
     pub fn sort(&mut self) {
-        let bytes = &self.bytes;
-        self.all[self.selected.clone()].sort_unstable_by(|a, b| {
-            a.table.cmp(&b.table).then_with(|| a.own(bytes).cmp(b.own(bytes)))
-        });
-        if self.len() > SCANNED_KEYS {
-            self.index_anew();
+        let (keys, bytes) = (&mut self.all[self.selected.clone()], &self.bytes);
+        let order =
+            |a: &Key, b: &Key| a.table.cmp(&b.table).then_with(|| a.own(bytes).cmp(b.own(bytes)));
+        if keys.len() > SCANNED_KEYS {
+            keys.sort_unstable_by(order);
+            return self.index_anew();
+        }
+        for sorted in 1..keys.len() {
+            let (key, mut place) = (keys[sorted], sorted);
+            while let Some(before) = place.checked_sub(1)
+                && (keys[before].table > key.table
+                    || keys[before].table == key.table && order(&keys[before], &key).is_gt())
+            {
+                keys[place] = keys[before];
+                place = before;
+            }
+            keys[place] = key;
         }
     }
 
@@ -375,7 +440,7 @@ impl Key {
     #[inline(always)]
     fn padded<'a>(&self, bytes: &'a [u8]) -> Padded<'a> {
         let KeyPlace { start, end } = self.place;
-        Padded(&bytes[start as usize + KEY_PREFIX_BYTES..end as usize + PADDING_BYTES])
+        Padded::of(&bytes[start as usize + KEY_PREFIX_BYTES..end as usize + PADDING_BYTES])
     }
 
     /// Its stored form without the table and slot.

@@ -1,5 +1,7 @@
 //! How an event names its keys.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use crate::erased::{MAX_KEYS, Serial, TableSchema};
 use crate::key_set::{Access, KeySet};
 use crate::{Record, Rejection, Table, panics};
@@ -63,11 +65,17 @@ impl<'a> Keys<'a> {
         key: &K,
         access: Access,
     ) -> &mut Self {
+        let (tables, named) = (self.tables, (table.name_hash, key));
+        // Whatever fails here fails again below, where it becomes a fault.
+        let add = || self.declared.add_plain::<K, R>(tables, named, access);
+        if catch_unwind(AssertUnwindSafe(add)).unwrap_or(false) {
+            return self;
+        }
         self.attempt(|tables, declared| declared.add(tables, (table, key), access))
     }
 
     /// Lets `add` declare a key, unless there are too many already, and notes its fault.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn attempt(
         &mut self,
         add: impl FnOnce(&[TableSchema], &mut KeySet) -> Result<(), Rejection>,

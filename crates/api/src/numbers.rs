@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::Fields;
 use crate::rules::Rules;
+use crate::{Fields, short};
 
 /// A double keeps any 15 digits.
 const DIGITS_OF_DOUBLE: usize = 15;
@@ -29,7 +29,10 @@ thread_local! {
 /// `serde_json` can miss that by a bit. Its feature that mends this would change the replay of older
 /// batches, so an event with such a number is parsed again, by a fork that has the feature on.
 pub(crate) fn from_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let parsed = match serde_json::from_slice(json) {
+    // Checking all the text at once is much quicker than checking each string.
+    let parsed = match short::text(json)
+        .map_or_else(|| serde_json::from_slice(json), serde_json::from_str)
+    {
         Ok(parsed) => parsed,
         Err(error) => return with_largest_double(json).ok_or(error),
     };
@@ -56,7 +59,7 @@ fn with_largest_double<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
 
 /// Whether every parser finds the nearest double for this number, and that keeps its digits.
 fn is_short(text: &str) -> bool {
-    text.len() <= DIGITS_OF_DOUBLE && !text.contains(['e', 'E'])
+    text.len() <= DIGITS_OF_DOUBLE && !text.bytes().any(|byte| matches!(byte, b'e' | b'E'))
 }
 
 /// The double that `serde_json` makes of a number, and the nearest one. An integer of 64 bits has none.
@@ -68,9 +71,26 @@ fn doubles_of(text: &str) -> Option<[f64; 2]> {
 /// What `parse` makes of `event`, when each decimal in it is read from its number's text.
 #[inline]
 pub(crate) fn exactly<T>(event: &[u8], parse: impl Fn() -> T) -> T {
+    forget_doubles();
+    let mut parsed = parse();
+    mend(&mut parsed, event, parse);
+    parsed
+}
+
+/// The first half of [`exactly`], for a caller that parses in between.
+#[inline(always)]
+pub(crate) fn forget_doubles() {
     HAS_MET_DOUBLE.set(false);
-    let parsed = parse();
-    if HAS_MET_DOUBLE.get() { parse_again(event, parse).unwrap_or(parsed) } else { parsed }
+}
+
+/// Its second half.
+#[inline(always)]
+pub(crate) fn mend<T>(parsed: &mut T, event: &[u8], parse: impl Fn() -> T) {
+    if HAS_MET_DOUBLE.get()
+        && let Some(again) = parse_again(event, parse)
+    {
+        *parsed = again;
+    }
 }
 
 #[inline(never)]
@@ -119,16 +139,38 @@ pub fn json_numbers(mut json: &[u8]) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
         while !matches!(json.first()?, b'-' | b'0'..=b'9') {
             if *json.split_off_first()? == b'"' {
-                while let byte = *json.split_off_first()?
-                    && byte != b'"'
-                {
-                    json.split_off(..usize::from(byte == b'\\'))?;
-                }
+                json = after_string(json)?;
             }
         }
         let is_part = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
-        str::from_utf8(json.split_off(..json.iter().take_while(is_part).count())?).ok()
+        short::text(json.split_off(..json.iter().take_while(is_part).count())?)
     })
+}
+
+/// What follows a string whose opening quote has been taken.
+#[inline]
+fn after_string(mut json: &[u8]) -> Option<&[u8]> {
+    const EACH: u64 = u64::from_le_bytes([1; 8]);
+    loop {
+        while let Some((word, rest)) = json.split_first_chunk() {
+            // The lowest byte whose top bit this sets is the first that equals `byte`.
+            let find = |byte: u8| {
+                let difference = u64::from_le_bytes(*word) ^ (EACH * u64::from(byte));
+                difference.wrapping_sub(EACH) & !difference & (EACH * 0x80)
+            };
+            match find(b'"') | find(b'\\') {
+                0 => json = rest,
+                found => {
+                    json = &json[found.trailing_zeros() as usize / 8..];
+                    break;
+                }
+            }
+        }
+        match *json.split_off_first()? {
+            b'"' => return Some(json),
+            byte => _ = json.split_off(..usize::from(byte == b'\\'))?,
+        }
+    }
 }
 
 /// A number in plain digits, the same for all its spellings. `None` if it is none, or far beyond any decimal.

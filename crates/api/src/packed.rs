@@ -9,6 +9,7 @@ use crate::erased::timers::Trigger;
 use crate::erased::{KEY_PREFIX_BYTES, Metadata};
 use crate::key_set::{Access, KeySet};
 use crate::rules::Rules;
+use crate::short;
 
 /// In place of a packed key's length, this says that the length follows in two bytes.
 const LONG_KEY: u8 = 63;
@@ -71,7 +72,7 @@ impl<'a> PackedKeys<'a> {
         Some(likeness)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn next_with_access(&mut self) -> Option<(&'a [u8], Access)> {
         let (head, bytes, rest) = match *self.0 {
             [head, low, high, ref rest @ ..] if head >> 2 == LONG_KEY => {
@@ -146,13 +147,13 @@ impl KeySet {
         for (key, Access { reads, writes }) in self.iter() {
             let head = u8::from(reads) << 1 | u8::from(writes);
             match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
-                Some(bytes) => out.push(bytes << 2 | head),
+                Some(bytes) => short::append_array(out, [bytes << 2 | head]),
                 None => {
                     out.push(LONG_KEY << 2 | head);
                     out.extend((key.len() as u16).to_le_bytes());
                 }
             }
-            out.extend_from_slice(key);
+            short::append(out, key);
         }
         trigger.into_iter().for_each(|trigger| trigger.write(out));
         let flag = match rules {

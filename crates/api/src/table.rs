@@ -34,6 +34,7 @@ pub struct Table<K, R> {
     pub(crate) placement: Option<fn(&K) -> Placement>,
     pub(crate) parent_columns: Option<usize>,
     pub(crate) lifetime: Option<Duration>,
+    pub(crate) reads_back: bool,
     row: PhantomData<fn() -> R>,
 }
 
@@ -48,6 +49,7 @@ impl<K, R> Table<K, R> {
             placement: None,
             parent_columns: None,
             lifetime: None,
+            reads_back: true,
             row: PhantomData,
         }
     }
@@ -107,6 +109,17 @@ impl<K, R> Table<K, R> {
         self
     }
 
+    /// Stores keys and rows without first reading each back. That takes a quarter off applying Tallyway's
+    /// events (`journal/frames.md`), so use it where a few hot rows limit a ledger.
+    ///
+    /// It is off by default, because a row that its own `Deserialize` refuses is then stored all the same.
+    /// Every event that reads that row is rejected, and no export can hold it. So use it only for types
+    /// whose every value reads back as it was written. A [`Harness`](crate::Harness) still checks.
+    pub const fn unchecked(mut self) -> Self {
+        self.reads_back = false;
+        self
+    }
+
     /// The table's name.
     pub const fn name(&self) -> &'static str {
         self.name
@@ -139,6 +152,7 @@ impl Placement {
         Self::of_hash(xxh3_64(key_bytes))
     }
 
+    #[inline]
     fn of_hash(hash: u64) -> Self {
         Self { slot: (hash % u64::from(SLOTS)) as u16 }
     }

@@ -63,8 +63,9 @@ impl<'a> Transaction<'a> {
             self.writes.values.take_back(place);
             return self.refuse_row(table.name, &error);
         }
-        let bytes = self.writes.values.with_trailer(place).expect("it was just added");
-        if let Err(error) = stored::check_readable::<R>(bytes) {
+        if schema.reads_back
+            && let Err(error) = self.writes.values.check_readable::<R>(place)
+        {
             self.writes.values.take_back(place);
             return self.refuse_row(table.name, &error);
         }
@@ -179,6 +180,22 @@ impl<'a> Transaction<'a> {
     /// it has written.
     #[inline(always)]
     fn find<K: Record, R: Record>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+        wanted: Use,
+    ) -> Option<(&'a TableSchema, usize)> {
+        if let Some(schema) = TableSchema::unordered::<K, R>(self.tables, table.name_hash)
+            && let Some((index, access)) = self.declared.find_among_few(schema.id(), key)
+            && wanted.is_allowed_by(access)
+        {
+            return Some((schema, index));
+        }
+        self.find_any(table, key, wanted)
+    }
+
+    #[inline(never)]
+    fn find_any<K: Record, R: Record>(
         &mut self,
         table: Table<K, R>,
         key: &K,

@@ -3,8 +3,8 @@
 //! Eight bytes follow each. They hold its deadline if it has one, and let it be read a word at a time.
 
 use crate::erased::LedgerTime;
-use crate::short;
 use crate::stored::{PADDING_BYTES, Padded};
+use crate::{Record, short, stored};
 
 const TRAILER_BYTES: usize = PADDING_BYTES;
 
@@ -47,7 +47,13 @@ impl Values {
 
     #[inline(always)]
     pub fn with_trailer(&self, place: Place) -> Option<Padded<'_>> {
-        self.0.get(place.start as usize..place.end as usize + TRAILER_BYTES).map(Padded)
+        self.0.get(place.start as usize..place.end as usize + TRAILER_BYTES).and_then(Padded::new)
+    }
+
+    /// Checks that the value of an `R` reads back as it was written.
+    #[inline(never)]
+    pub fn check_readable<R: Record>(&self, place: Place) -> Result<(), &'static str> {
+        stored::check_readable::<R>(self.with_trailer(place).expect("it is a value"))
     }
 
     /// Adds a row in its stored form. It ends with a deadline if there is a time to expire by.
@@ -75,7 +81,7 @@ impl Values {
     pub fn add_by<T>(&mut self, append: impl FnOnce(&mut Vec<u8>) -> T) -> (Place, T) {
         let start = self.0.len();
         let appended = append(&mut self.0);
-        self.0.extend_from_slice(&[0; TRAILER_BYTES]);
+        short::append_array(&mut self.0, [0; TRAILER_BYTES]);
         (self.place_from(start), appended)
     }
 

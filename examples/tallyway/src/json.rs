@@ -6,6 +6,9 @@
 /// Objects and arrays may nest this deep.
 const MAX_DEPTH: usize = 64;
 
+/// One in each byte of a word.
+const EACH: u64 = u64::from_le_bytes([1; 8]);
+
 /// Room to decode the escapes of any name or string that Tallyway knows.
 pub(crate) type Scratch = [u8; 64];
 
@@ -94,6 +97,12 @@ impl<'a> Reader<'a> {
         self.skip_space();
         let mut rest = self.rest;
         let mut number = 0_u64;
+        while let Some((digits, after)) = rest.split_first_chunk()
+            && let Some(digits) = eight_digits(*digits)
+        {
+            number = number.wrapping_mul(100_000_000).wrapping_add(digits);
+            rest = after;
+        }
         while let [digit @ b'0'..=b'9', after @ ..] = rest {
             number = number.wrapping_mul(10).wrapping_add(u64::from(digit & 0xf));
             rest = after;
@@ -250,10 +259,22 @@ fn unescape(bytes: &[u8]) -> Option<(u32, &[u8])> {
     Some((u32::from(unit), rest))
 }
 
+/// The number that these bytes spell, if all are digits.
+#[inline(always)]
+fn eight_digits(bytes: [u8; 8]) -> Option<u64> {
+    let digits = u64::from_le_bytes(bytes) ^ (EACH * u64::from(b'0'));
+    if (digits | digits.wrapping_add(EACH * 0x76)) & (EACH * 0x80) != 0 {
+        return None;
+    }
+    // Each step joins neighbours, into pairs, fours and the whole.
+    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
+    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
+    Some(fours.wrapping_mul(10_000 << 32 | 1) >> 32)
+}
+
 /// Counts leading bytes that are printable ASCII other than a quote or a backslash.
 #[inline(always)]
 fn plain_length(bytes: &[u8]) -> usize {
-    const EACH: u64 = u64::from_le_bytes([1; 8]);
     let (words, tail) = bytes.as_chunks::<8>();
     for (index, word) in words.iter().enumerate() {
         // Each term sets a byte's top bit if the byte is special. Borrows can set others too, but

@@ -1,6 +1,7 @@
 //! The five tables.
 //!
-//! A wallet and its limit have the same key, so they are always on the same shard.
+//! A wallet and its limit have the same key, so they are always on the same shard. No key or row here
+//! can have a value that would not read back, so all are stored unchecked.
 
 use ledgerline_api::Table;
 use serde::de::Error;
@@ -9,15 +10,16 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::{AccountId, Currency, EventId};
 
 /// Customers' accounts.
-pub const WALLETS: Table<AccountId, Account> = Table::new("wallets", &["id"]);
+pub const WALLETS: Table<AccountId, Account> = Table::new("wallets", &["id"]).unchecked();
 /// Businesses' accounts. Merchant 7 has nothing to do with wallet 7.
-pub const MERCHANTS: Table<AccountId, Account> = Table::new("merchants", &["id"]);
+pub const MERCHANTS: Table<AccountId, Account> = Table::new("merchants", &["id"]).unchecked();
 /// What a wallet may spend in a day. A wallet without a row has no limit.
-pub const LIMITS: Table<AccountId, Limit> = Table::new("limits", &["wallet"]);
+pub const LIMITS: Table<AccountId, Limit> = Table::new("limits", &["wallet"]).unchecked();
 /// The network's own holdings, through which currencies are exchanged.
-pub const FX_POSITIONS: Table<Currency, FxPosition> = Table::new("fx_positions", &["currency"]);
+pub const FX_POSITIONS: Table<Currency, FxPosition> =
+    Table::new("fx_positions", &["currency"]).unchecked();
 /// What became of each event id.
-pub const ENTRIES: Table<EventId, Entry> = Table::new("entries", &["id"]);
+pub const ENTRIES: Table<EventId, Entry> = Table::new("entries", &["id"]).unchecked();
 
 /// A wallet or a merchant. Like all money here, its balance is in minor units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Account ids, currencies and event ids: always valid, never on the heap, and small when stored.
 
 use std::fmt::{self, Debug, Display, Formatter};
+use std::ops::Range;
 
 use serde::de::{Error, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -107,21 +108,19 @@ impl<'de> Deserialize<'de> for Currency {
 
 const MAX_ID_BYTES: usize = 64;
 const UUID_BYTES: usize = 16;
-/// Where the two digits of each byte start in a UUID's text.
-const UUID_DIGITS: [usize; UUID_BYTES] =
-    [0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34];
-const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
 const UUID_TEXT_BYTES: usize = 36;
-const HEX_DIGITS: &[u8; 16] = b"0123456789abcdef";
-const NOT_HEX: u8 = 0xff;
-const HEX_VALUES: [u8; 256] = {
-    let mut values = [NOT_HEX; 256];
-    let mut value = 0;
-    while value < HEX_DIGITS.len() {
-        values[HEX_DIGITS[value] as usize] = value as u8;
-        value += 1;
+/// Where each of a UUID's five groups is in its text, and among its 32 digits.
+const UUID_GROUPS: [(Range<usize>, Range<usize>); 5] =
+    [(0..8, 0..8), (9..13, 8..12), (14..18, 12..16), (19..23, 16..20), (24..36, 20..32)];
+const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
+/// The two digits of each byte.
+const HEX_PAIRS: [[u8; 2]; 256] = {
+    let (mut pairs, mut byte) = ([[0; 2]; 256], 0);
+    while byte < pairs.len() {
+        pairs[byte] = [b"0123456789abcdef"[byte / 16], b"0123456789abcdef"[byte % 16]];
+        byte += 1;
     }
-    values
+    pairs
 };
 
 /// The id of an event: 1 to 64 characters of `A-Z a-z 0-9 _ . : -`.
@@ -182,26 +181,37 @@ impl EventId {
     }
 }
 
+/// Its loops have no branches or tables, so that they compile to vector instructions.
 #[inline]
 fn parse_uuid(text: &[u8]) -> Option<[u8; UUID_BYTES]> {
     let text: &[u8; UUID_TEXT_BYTES] = text.try_into().ok()?;
-    let (mut seen, mut uuid) = (0, 0);
-    for start in UUID_DIGITS {
-        let high = HEX_VALUES[usize::from(text[start])];
-        let low = HEX_VALUES[usize::from(text[start + 1])];
-        seen |= high | low;
-        uuid = uuid << 8 | u128::from(high << 4 | low);
+    let mut digits = [0_u8; 2 * UUID_BYTES];
+    for (in_text, in_digits) in UUID_GROUPS {
+        digits[in_digits].copy_from_slice(&text[in_text]);
     }
-    let is_uuid = seen != NOT_HEX && UUID_DASHES.iter().all(|&dash| text[dash] == b'-');
-    is_uuid.then_some(uuid.to_be_bytes())
+    let mut is_uuid = UUID_DASHES.iter().all(|&dash| text[dash] == b'-');
+    for digit in &mut digits {
+        let (decimal, letter) = (digit.wrapping_sub(b'0'), digit.wrapping_sub(b'a'));
+        is_uuid &= (decimal < 10) | (letter < 6);
+        *digit = decimal.min(letter.wrapping_add(10));
+    }
+    let mut uuid = [0; UUID_BYTES];
+    for (byte, pair) in uuid.iter_mut().zip(digits.as_chunks().0) {
+        let pair = u16::from_le_bytes(*pair);
+        *byte = (pair << 4 | pair >> 8) as u8;
+    }
+    is_uuid.then_some(uuid)
 }
 
 #[inline]
 fn spell_uuid(uuid: &[u8; UUID_BYTES]) -> [u8; UUID_TEXT_BYTES] {
+    let mut digits = [0; 2 * UUID_BYTES];
+    for (&byte, pair) in uuid.iter().zip(digits.as_chunks_mut().0) {
+        *pair = HEX_PAIRS[usize::from(byte)];
+    }
     let mut text = [b'-'; UUID_TEXT_BYTES];
-    for (byte, start) in uuid.iter().zip(UUID_DIGITS) {
-        text[start] = HEX_DIGITS[usize::from(byte >> 4)];
-        text[start + 1] = HEX_DIGITS[usize::from(byte & 0xf)];
+    for (in_text, in_digits) in UUID_GROUPS {
+        text[in_text].copy_from_slice(&digits[in_digits]);
     }
     text
 }

@@ -111,6 +111,11 @@ impl Application {
         self.tables.iter().filter(was_partial).map(TableSchema::id).collect()
     }
 
+    /// Overrules [`Table::unchecked`].
+    pub(crate) fn read_back_everything(&mut self) {
+        self.tables.iter_mut().for_each(|table| table.reads_back = true);
+    }
+
     fn keeping_partial_entries(&self) -> Application {
         let mut partial = Application { has_partial_entries: true, ..self.clone() };
         partial.tables.iter_mut().for_each(IndexSchema::keep_partial_entries);
@@ -157,11 +162,13 @@ impl Application {
     }
 
     /// The tables and the indexes, by [`TableId`].
+    #[inline]
     pub fn tables(&self) -> &[TableSchema] {
         &self.tables
     }
 
     /// The streams, indexed by [`StreamId`].
+    #[inline]
     pub fn streams(&self) -> &[StreamSchema] {
         &self.streams
     }

@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::numbers::{json_numbers, without_exponent};
-use crate::{Fields, panics};
+use crate::{Fields, panics, short};
 
 /// The digests of an event with more members would cost more than its outcome.
 const MOST_MEMBERS: usize = 64;
@@ -58,7 +58,7 @@ impl<'a> Likeness<'a> {
     pub(super) fn write(value: &[u8], packed: &[u8], key: Option<&[u8]>, out: &mut Vec<u8>) {
         out.push(Self::MARK);
         let start = out.len();
-        out.extend([0; 9]);
+        short::append_array(out, [0; 9]);
         let mut count = 0;
         let values = [false, true].into_iter().find_map(|is_by_member| {
             count = 0;
@@ -66,7 +66,7 @@ impl<'a> Likeness<'a> {
             digest_of_values(value, is_by_member, &mut |name, value| {
                 count += 1;
                 if count <= MOST_MEMBERS {
-                    out.extend(member_digest(name, value.bare));
+                    short::append_array(out, member_digest(name, value.bare));
                     if value.loose != value.bare {
                         out.extend(member_digest(VARIANTS_NAME, value.loose));
                     }
@@ -240,7 +240,7 @@ fn digest_of_values(value: &[u8], is_by_member: bool, each: EachMember) -> Optio
     if is_by_member && !json.trim_ascii_start().starts_with(b"{") {
         return None;
     }
-    let mut parser = serde_json::Deserializer::from_slice(json);
+    let mut parser = serde_json::Deserializer::from_str(short::text(json)?);
     let digester = Digester { numbers: &mut json_numbers(json), reading, each: Some(each) };
     let digests = digester.deserialize(&mut parser).ok()?;
     parser.end().ok().map(|()| digests.exact)
@@ -298,9 +298,11 @@ impl ValueDigests {
 /// Whether a string is how a serializer would write a decimal. One with leading zeros is a name.
 fn is_decimal(text: &str) -> bool {
     let digits = text.strip_prefix('-').unwrap_or(text);
+    if !digits.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'.')) {
+        return false;
+    }
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
-    let are_digits =
-        |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    let are_digits = |part: &str| !part.is_empty() && !part.contains('.');
     are_digits(whole) && are_digits(fraction) && (whole == "0" || !whole.starts_with('0'))
 }
 

@@ -4,6 +4,7 @@
 //! the application is not called. Otherwise the event runs, and the row is written whatever it came
 //! to. To the engine this is a table like any other, so the promises about rows hold for ids too.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use base64::Engine;
@@ -17,7 +18,7 @@ use super::{
     KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, Outcome, OutcomeFrame, Status, TableId,
     TableSchema,
 };
-use crate::{Placement, Rejection, Table, stored};
+use crate::{Placement, Rejection, Table, short, stored};
 
 /// The format of a row whose digest is of its event's packed bytes. Batches before version 9 write it.
 const OF_BYTES: u8 = 1;
@@ -147,6 +148,14 @@ pub(super) fn digest(event: &[u8]) -> u64 {
     xxh3_64(&crate::Fields::without_notes(event))
 }
 
+/// As [`STANDARD`] has six bytes, which takes it ten times as long.
+#[inline]
+fn in_base64([a, b, c, d, e, f]: [u8; 6]) -> [u8; 8] {
+    const DIGITS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+    let bits = u64::from_be_bytes([0, 0, a, b, c, d, e, f]);
+    std::array::from_fn(|digit| DIGITS[(bits >> (42 - 6 * digit)) as usize % 64])
+}
+
 /// What is packed in the place of an event that cannot be declared.
 ///
 /// ```text
@@ -205,7 +214,7 @@ impl Arrival<'_> {
             Status::Applied => (true, ""),
             Status::Rejected { reason } => (false, reason),
         };
-        let fields = String::from_utf8_lossy(body);
+        let fields = short::text(body).map_or_else(|| String::from_utf8_lossy(body), Cow::from);
         let append = |format, digest, fields: &str, out: &mut Vec<u8>| {
             let row = Row { format, digest, applied, reason, fields };
             stored::append(&row, out).expect("a row can be written to memory");
@@ -215,10 +224,15 @@ impl Arrival<'_> {
         };
         let start = out.len();
         if !members.is_empty() {
-            let members = STANDARD.encode(members.as_flattened());
-            let comma = if fields.is_empty() { "" } else { "," };
-            let both = [MEMBERS_NAME, &members, "\"", comma, &fields].concat();
-            append(WITH_MEMBERS, digest, &both, out);
+            // The stored form of a `Row`, whose last text is written in pieces after its length.
+            let end = if fields.is_empty() { "\"" } else { "\"," };
+            let bytes = MEMBERS_NAME.len() + 8 * members.len() + end.len() + fields.len();
+            let head = (WITH_MEMBERS, digest, applied, reason, bytes);
+            stored::append(&head, out).expect("a row can be written to memory");
+            short::append(out, MEMBERS_NAME.as_bytes());
+            members.iter().for_each(|member| short::append_array(out, in_base64(*member)));
+            short::append(out, end.as_bytes());
+            short::append(out, fields.as_bytes());
         }
         if members.is_empty() || out.len() - start > MAX_ROW_BYTES {
             out.truncate(start);

@@ -12,7 +12,7 @@ use crate::key_set::Access;
 use crate::packed::Tail;
 use crate::reach::ScopedRows;
 use crate::values::Place;
-use crate::{outcome, panics};
+use crate::{outcome, panics, short};
 
 /// The outcome of an event whose rows are over [`FrameSettings::transaction_bytes`](super::FrameSettings).
 const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
@@ -80,7 +80,7 @@ impl Frame {
                 return progress;
             }
             self.commit(event);
-            self.outcomes.extend_from_slice(&self.work.outcome);
+            short::append(&mut self.outcomes, &self.work.outcome);
             self.produced_bytes += self.work.outcome.len();
             self.done.push(Done {
                 first_key: self.work.keys.first() as u32,

@@ -22,10 +22,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::guard::{FrameCall, FrameGuard, POISON, Ruling, Unguarded};
 pub(crate) use self::overlay::Overlay;
 use self::scouts::Scouts;
-use crate::Application;
 use crate::erased::stream::{Runners, Work};
-use crate::erased::{CalendarTime, LedgerTime, OutcomeFrame, PreparedEvent, StreamId, TableId};
+use crate::erased::{
+    CalendarTime, KEY_PREFIX_BYTES, LedgerTime, OutcomeFrame, PreparedEvent, StreamId, TableId,
+    table_of,
+};
+use crate::stored::Padded;
 use crate::values::Place;
+use crate::{Application, short};
 
 /// The number of one of a frame's rows. They count from 0, in the order in which they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,6 +145,7 @@ pub struct Frame {
     done: Vec<Done>,
     produced_bytes: usize,
     expiring: TableSet,
+    ordered: TableSet,
     /// Whether no write needs more than its slot to be pointed at it: it has no scopes, deadlines or feeds.
     is_plain: bool,
     /// It is never locked. It only lets other threads read the rest of the frame.
@@ -178,6 +183,12 @@ impl Frame {
     pub fn new(application: Arc<Application>) -> Frame {
         Frame {
             expiring: application.expiring_tables().collect(),
+            ordered: application
+                .tables()
+                .iter()
+                .filter(|table| table.is_ordered())
+                .map(|table| table.id())
+                .collect(),
             application,
             settings: FrameSettings::default(),
             events: Vec::new(),
@@ -256,20 +267,21 @@ impl Frame {
     ) -> Result<(), Misfit> {
         let (first_use, extent) = (self.uses.len(), self.work.keys.extent());
         self.uses.extend(slots);
-        let (keys, tail) = self.work.keys.add_packed(packed);
-        let Frame { application, overlay, work, uses, rows, .. } = self;
-        let mut fits = usize::from(head.stream.0) < application.streams().len()
-            && keys == (first_use..uses.len())
-            && !overlay.is_built;
-        for (place, slot) in keys.clone().zip(&uses[first_use..]) {
-            let (table, key) = work.keys.among_all(place);
-            let schema = application.tables().get(usize::from(table.0));
-            fits &= schema.is_some() && (slot.0 as usize) < rows.len();
-            if schema.is_some_and(|schema| schema.is_scope(work.keys.bytes_at(key))) {
-                overlay.tables.insert(table);
-                self.is_plain = false;
+        let Frame { application, overlay, work, uses, rows, ordered, is_plain, .. } = self;
+        let mut last_table = 0;
+        let (keys, tail) = work.keys.add_packed(packed, |key| {
+            last_table = last_table.max(usize::from(table_of(key).0));
+            let may_be_scope = key.len() == KEY_PREFIX_BYTES || ordered.contains(table_of(key));
+            if may_be_scope && application.is_scope(key) {
+                overlay.tables.insert(table_of(key));
+                *is_plain = false;
             }
-        }
+        });
+        let fits = usize::from(head.stream.0) < application.streams().len()
+            && keys == (first_use..uses.len())
+            && (keys.is_empty() || last_table < application.tables().len())
+            && uses[first_use..].iter().all(|slot| (slot.0 as usize) < rows.len())
+            && !overlay.is_built;
         if !fits {
             uses.truncate(first_use);
             work.keys.truncate(extent);
@@ -334,7 +346,7 @@ impl Frame {
         let row = &self.rows[slot.0 as usize];
         let values = &self.work.writes.values;
         if row.expires {
-            values.with_trailer(row.place).map(|stored| stored.0)
+            values.with_trailer(row.place).map(Padded::all)
         } else {
             values.get(row.place)
         }
@@ -390,7 +402,9 @@ impl Frame {
     #[inline]
     pub fn digest(&self, event: usize) -> u128 {
         let position = self.events[event].head.position;
-        self.writes(event).fold(0, |sum, write| sum.wrapping_add(write.digest(position)))
+        let mut sum = 0_u128;
+        self.writes(event).for_each(|write| sum = sum.wrapping_add(write.digest(position)));
+        sum
     }
 
     #[inline]
@@ -402,10 +416,14 @@ impl Frame {
 impl RowWrite<'_> {
     /// It goes by the new value and the event's position, and its upper half also by the key. Receipts
     /// hold sums of these, so it never changes.
-    #[inline]
+    #[inline(always)]
     pub fn digest(&self, position: u64) -> u128 {
         // Whether the old value of a row that the event has not named is known depends on the schedule.
-        if self.is_named && self.before == self.after {
+        let is_same = match (self.before, self.after) {
+            (Some(before), Some(after)) => short::are_equal(before, after),
+            (before, after) => before.is_none() && after.is_none(),
+        };
+        if self.is_named && is_same {
             return 0;
         }
         let seed = position << 1 | u64::from(self.after.is_some());

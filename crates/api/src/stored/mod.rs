@@ -4,6 +4,7 @@
 //! here. It takes a number a word at a time, and is inlined into the application's types. It makes the
 //! same calls to them as postcard does, and leaves whatever is unusual to postcard.
 
+mod padded;
 mod read;
 #[cfg(test)]
 mod tests;
@@ -13,42 +14,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::padded::{PADDING_BYTES, Padded};
 use self::write::Writer;
-use crate::Record;
 use crate::erased::MAX_KEY_BYTES;
-
-/// So many bytes follow a [`Padded`] value.
-pub(crate) const PADDING_BYTES: usize = size_of::<u64>();
-
-/// A stored value and then [`PADDING_BYTES`] of any bytes, on which nothing depends. Reading or comparing
-/// takes bytes off its front.
-#[derive(Clone, Copy)]
-pub(crate) struct Padded<'a>(pub &'a [u8]);
-
-impl<'a> Padded<'a> {
-    #[inline(always)]
-    pub fn is_used_up(&self) -> bool {
-        self.0.len() == PADDING_BYTES
-    }
-
-    #[inline(always)]
-    pub fn value(self) -> &'a [u8] {
-        &self.0[..self.0.len() - PADDING_BYTES]
-    }
-
-    /// The next eight bytes, of which some may be padding.
-    #[inline(always)]
-    fn word(&self) -> u64 {
-        self.0.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes))
-    }
-
-    /// The next so many bytes of the value, and the rest.
-    #[inline(always)]
-    fn split(self, bytes: usize) -> Option<(&'a [u8], Padded<'a>)> {
-        let (front, rest) = self.0.split_at_checked(bytes)?;
-        (rest.len() >= PADDING_BYTES).then_some((front, Padded(rest)))
-    }
-}
+use crate::{Record, short};
 
 /// Appends the stored form of `value`. After an error, `out` may hold a part of it.
 #[inline(always)]
@@ -91,8 +60,8 @@ pub(crate) fn check_appended<T: Record>(
     start: usize,
 ) -> Result<(), &'static str> {
     let end = out.len();
-    out.extend_from_slice(&[0; PADDING_BYTES]);
-    let checked = check_readable::<T>(Padded(&out[start..]));
+    short::append_array(out, [0; PADDING_BYTES]);
+    let checked = check_readable::<T>(Padded::of(&out[start..]));
     out.truncate(end);
     checked
 }

@@ -8,8 +8,7 @@ use serde::de::{
 };
 
 use super::Padded;
-
-const CONTINUED: u64 = 0x8080_8080_8080_8080;
+use crate::short;
 
 impl<'de> Padded<'de> {
     #[inline(always)]
@@ -27,20 +26,28 @@ impl<'de> Padded<'de> {
     /// Seven bits to a byte. Lengths vary, so a loop would be mispredicted.
     #[inline(always)]
     fn number<T: TryFrom<u64> + DeserializeOwned>(&mut self) -> Result<T> {
-        let ends = !self.word() & CONTINUED;
-        let bytes = (ends.trailing_zeros() / 8).wrapping_add(1) as usize;
-        let mut word = self.word() & (ends ^ ends.wrapping_sub(1));
-        word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-        word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-        word = word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4;
-        let most_bytes = const { (8 * size_of::<T>()).div_ceil(7) }.min(8);
-        match (self.split(bytes).filter(|_| bytes <= most_bytes), T::try_from(word)) {
+        let (number, bytes) = gather(self.word());
+        let most_bytes = const { (8 * size_of::<T>()).div_ceil(7) }.min(4);
+        match (self.split(bytes).filter(|_| bytes <= most_bytes), T::try_from(number.into())) {
             (Some((_, rest)), Ok(number)) => {
                 *self = rest;
                 Ok(number)
             }
-            _ => self.by_postcard(),
+            _ => self.large_number(),
         }
+    }
+
+    #[inline(never)]
+    fn large_number<T: TryFrom<u64> + DeserializeOwned>(&mut self) -> Result<T> {
+        if let ((low, 5), Some((_, later))) = (gather(self.word()), self.split(4))
+            && let (high, bytes @ ..=4) = gather(later.word())
+            && let Some((_, rest)) = later.split(bytes).filter(|_| size_of::<T>() >= 8)
+            && let Ok(number) = T::try_from(u64::from(high) << 28 | u64::from(low))
+        {
+            *self = rest;
+            return Ok(number);
+        }
+        self.by_postcard()
     }
 
     /// A length or a variant, which nearly always takes one byte.
@@ -63,7 +70,7 @@ impl<'de> Padded<'de> {
 
     #[inline(always)]
     fn text(&mut self) -> Result<&'de str> {
-        str::from_utf8(self.bytes()?).map_err(|_| Error::DeserializeBadUtf8)
+        short::text(self.bytes()?).ok_or(Error::DeserializeBadUtf8)
     }
 
     #[inline(always)]
@@ -76,9 +83,18 @@ impl<'de> Padded<'de> {
             (value, bytes.len() - reader.finalize().map_or(0, <[u8]>::len))
         }
         let (value, bytes) = read(self.value());
-        self.0 = &self.0[bytes..];
+        self.take(bytes)?;
         value
     }
+}
+
+/// The first 28 bits of the number with which a word begins, and its length, which is 5 if it goes on.
+#[inline(always)]
+fn gather(word: u32) -> (u32, usize) {
+    let ends = !word & 0x8080_8080;
+    let bytes = word & (ends ^ ends.wrapping_sub(1)) & 0x7f7f_7f7f;
+    let halves = bytes.wrapping_sub(bytes >> 1 & 0x3f80_3f80);
+    (halves & 0x3fff | halves >> 16 << 14, (ends.trailing_zeros() / 8).wrapping_add(1) as usize)
 }
 
 macro_rules! read_numbers {

@@ -20,7 +20,7 @@ fn check<T: Record + Debug>(bytes: &[u8]) {
     let rest = oracle.finalize().unwrap();
     for padding in [0, 0xff] {
         let bytes = padded(bytes, padding);
-        let mut unread = Padded(&bytes);
+        let mut unread = Padded::of(&bytes);
         let found = T::deserialize(&mut unread);
         assert_eq!((format!("{found:?}"), unread.value()), (format!("{expected:?}"), rest));
         let Ok(value) = found else { continue };
@@ -29,7 +29,7 @@ fn check<T: Record + Debug>(bytes: &[u8]) {
         assert_eq!(written[1..], postcard::to_stdvec(&value).unwrap());
         let shorter = &written[1..written.len().max(2) - 1];
         for other in [&written[1..], shorter, &bytes[..bytes.len() - PADDING_BYTES]] {
-            assert_eq!(equals(&value, Padded(&padded(other, padding))), *other == written[1..]);
+            assert_eq!(equals(&value, Padded::of(&padded(other, padding))), *other == written[1..]);
         }
     }
 }

@@ -12,8 +12,8 @@ use crate::short;
 pub(super) trait Sink {
     fn put(&mut self, bytes: &[u8]) -> Result<()>;
 
-    /// Takes the lowest so many bytes of a word, from one to eight. Its other bytes are zero.
-    fn put_word(&mut self, word: u64, bytes: usize) -> Result<()>;
+    /// Takes the lowest so many bytes of a word, from one to four. Its other bytes are zero.
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()>;
 }
 
 impl Sink for Vec<u8> {
@@ -24,8 +24,8 @@ impl Sink for Vec<u8> {
     }
 
     #[inline(always)]
-    fn put_word(&mut self, word: u64, bytes: usize) -> Result<()> {
-        short::append_word(self, word, bytes);
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()> {
+        short::append_first(self, word.to_le_bytes(), bytes);
         Ok(())
     }
 }
@@ -34,13 +34,15 @@ impl Sink for Vec<u8> {
 impl Sink for Padded<'_> {
     #[inline(always)]
     fn put(&mut self, bytes: &[u8]) -> Result<()> {
-        let split = self.split(bytes.len()).filter(|(front, _)| short::are_equal(front, bytes));
-        (_, *self) = split.ok_or(Error::SerializeBufferFull)?;
+        match self.split(bytes.len()) {
+            Some((front, rest)) if short::are_equal(front, bytes) => *self = rest,
+            _ => return Err(Error::SerializeBufferFull),
+        }
         Ok(())
     }
 
     #[inline(always)]
-    fn put_word(&mut self, word: u64, bytes: usize) -> Result<()> {
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()> {
         let is_same =
             (self.word() ^ word).wrapping_shl((bytes as u32).wrapping_mul(8).wrapping_neg()) == 0;
         (_, *self) = self.split(bytes).filter(|_| is_same).ok_or(Error::SerializeBufferFull)?;
@@ -54,22 +56,29 @@ impl<S: Sink> Writer<'_, S> {
     /// Seven bits to a byte. Lengths vary, so a loop would be mispredicted.
     #[inline(always)]
     fn number(&mut self, number: u128) -> Result<()> {
-        if number >= 1 << 56 {
+        if number >= 1 << 28 {
             return self.large_number(number);
         }
-        let mut word = number as u64;
         // It divides by seven.
-        let continued = (word | 1).ilog2().wrapping_mul(37) >> 8;
-        word = word & 0x0fff_ffff | (word & 0x00ff_ffff_f000_0000) << 4;
-        word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-        word = word.wrapping_add(word & 0x3f80_3f80_3f80_3f80);
-        word |= 0x8080_8080_8080_8080 & !u64::MAX.wrapping_shl(continued.wrapping_mul(8));
-        self.0.put_word(word, continued.wrapping_add(1) as usize)
+        let continued = (number as u32 | 1).ilog2().wrapping_mul(37) >> 8;
+        let marks = 0x0080_8080_u32.wrapping_shr(24_u32.wrapping_sub(continued.wrapping_mul(8)));
+        self.0.put_word(spread(number as u32) | marks, continued.wrapping_add(1) as usize)
     }
 
     #[inline(never)]
-    fn large_number(&mut self, number: u128) -> Result<()> {
-        self.0.put(postcard::to_slice(&number, &mut [0; 19])?)
+    fn large_number(&mut self, mut number: u128) -> Result<()> {
+        let (mut bytes, mut length) = ([0; 20], 0);
+        loop {
+            let word = spread(number as u32 & 0x0fff_ffff);
+            number >>= 28;
+            bytes[length..][..4].copy_from_slice(&(word | 0x8080_8080).to_le_bytes());
+            if number == 0 {
+                length += (word | 1).ilog2() as usize / 8;
+                bytes[length] &= 0x7f;
+                return self.0.put(&bytes[..=length]);
+            }
+            length += 4;
+        }
     }
 
     /// A length or a variant, which nearly always takes one byte.
@@ -82,6 +91,13 @@ impl<S: Sink> Writer<'_, S> {
     fn begin(mut self, count: usize) -> Result<Self> {
         self.count(count).map(|()| self)
     }
+}
+
+/// Gives each seven of 28 bits a byte.
+#[inline(always)]
+fn spread(number: u32) -> u32 {
+    let halves = number.wrapping_add((number & 0x0fff_c000).wrapping_mul(3));
+    halves.wrapping_add(halves & 0x3f80_3f80)
 }
 
 macro_rules! write_numbers {

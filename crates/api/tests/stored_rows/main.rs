@@ -274,3 +274,37 @@ fn a_timer_counts_toward_that_too() {
     application.apply(StreamId(0), declaration.packed(), 3, &|_| None, &mut effects);
     assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
 }
+
+#[test]
+fn an_unchecked_table_stores_a_row_that_cannot_be_read_but_the_harness_does_not() {
+    fn picky<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let number = u64::deserialize(deserializer)?;
+        if number == 3 { Err(de::Error::custom("refused")) } else { Ok(number) }
+    }
+    row! { Picky |n| #[serde(deserialize_with = "picky")] value: u64 = n, }
+    #[derive(Deserialize)]
+    struct Put(u64);
+    impl Event for Put {
+        type Output = ();
+
+        fn declare(&self, keys: &mut Keys) {
+            keys.write(table::<Picky>(), &0);
+        }
+
+        fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+            transaction.put(table(), &0, &Picky::new(self.0));
+            Ok(())
+        }
+    }
+
+    for (table, writes) in [(table::<Picky>(), 0), (table::<Picky>().unchecked(), 1)] {
+        let builder = Application::builder("puts", 1).table(table).stream::<Put>("puts", 1);
+        let application = builder.build().unwrap();
+        let (mut declaration, mut effects) = <(Declaration, Effects)>::default();
+        application.declare(StreamId(0), EventPayload::Value(b"3"), &mut declaration);
+        application.apply(StreamId(0), declaration.packed(), 1, &|_| None, &mut effects);
+        assert_eq!(effects.writes().count(), writes);
+        let result = ledgerline_api::Harness::new(application).send("puts", "3");
+        assert_eq!(result["reason"], Rejection::ENCODING_FAILED);
+    }
+}

@@ -9,6 +9,7 @@ mod payments;
 
 use std::collections::HashMap;
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -35,11 +36,21 @@ struct Case {
 
 type RowOf = dyn Fn(&TableSchema, &str) -> Option<String>;
 
-/// One frame's events and rows.
+/// One frame's events and rows, end to end as they are in payloads.
 #[derive(Default)]
 struct Chunk {
-    events: Vec<(StreamId, String, Vec<u8>, Vec<Slot>)>,
-    rows: Vec<(TableId, Option<Vec<u8>>)>,
+    /// Where each one's JSON, packed form and slots are.
+    events: Vec<(StreamId, [Range<usize>; 3])>,
+    json: Vec<u8>,
+    packed: Vec<u8>,
+    uses: Vec<Slot>,
+    rows: Vec<(TableId, Option<Range<usize>>)>,
+    values: Vec<u8>,
+}
+
+fn append<T: Copy>(all: &mut Vec<T>, more: &[T]) -> Range<usize> {
+    all.extend_from_slice(more);
+    all.len() - more.len()..all.len()
 }
 
 fn main() {
@@ -104,21 +115,23 @@ impl Chunk {
                     let stored = row(table, &table.key_to_text(key).unwrap()).map(|line| {
                         let mut stored = Vec::new();
                         table.encode_text(line.split(','), &mut Vec::new(), &mut stored).unwrap();
-                        stored
+                        append(&mut chunk.values, &stored)
                     });
                     chunk.rows.push((table.id(), stored));
                     Slot(chunk.rows.len() as u32 - 1)
                 })
             }));
-            chunk.events.push((stream, json, declaration.packed().to_vec(), uses));
+            let json = append(&mut chunk.json, json.as_bytes());
+            let packed = append(&mut chunk.packed, declaration.packed());
+            chunk.events.push((stream, [json, packed, append(&mut chunk.uses, &uses)]));
         }
         chunk
     }
 
     #[inline(never)]
     fn declare(&self, application: &Application, out: &mut Declaration) {
-        for (stream, json, ..) in &self.events {
-            application.declare(*stream, EventPayload::Value(json.as_bytes()), out);
+        for (stream, [json, ..]) in &self.events {
+            application.declare(*stream, EventPayload::Value(&self.json[json.clone()]), out);
             assert!(black_box(&*out).rejection().is_none());
         }
     }
@@ -126,10 +139,13 @@ impl Chunk {
     #[inline(never)]
     fn load(&self, frame: &mut Frame) {
         frame.begin(FrameSettings { transaction_bytes: usize::MAX, ..FrameSettings::default() });
-        self.rows.iter().for_each(|(table, row)| _ = frame.add_row(*table, row.as_deref()));
-        for (position, &(stream, _, ref packed, ref uses)) in (0..).zip(&self.events) {
+        for (table, row) in &self.rows {
+            frame.add_row(*table, row.clone().map(|row| &self.values[row]));
+        }
+        for (position, &(stream, [_, ref packed, ref uses])) in (0..).zip(&self.events) {
             let head = EventHead { stream, position, partition: 0, offset: 0 };
-            frame.add_event(head, packed, uses.iter().copied()).unwrap();
+            let uses = self.uses[uses.clone()].iter().copied();
+            frame.add_event(head, &self.packed[packed.clone()], uses).unwrap();
         }
     }
 }
@@ -160,7 +176,7 @@ fn uuid(random: &mut SmallRng) -> String {
 }
 
 /// A number of any magnitude between two powers of two.
-fn spread(random: &mut SmallRng, bits: std::ops::Range<u32>) -> u64 {
+fn spread(random: &mut SmallRng, bits: Range<u32>) -> u64 {
     let lowest = 1 << random.random_range(bits);
     random.random_range(lowest..2 * lowest)
 }

@@ -131,7 +131,7 @@ impl Effects {
     ) -> Option<Tail<'p>> {
         let Work { keys, writes, .. } = &mut self.work;
         keys.clear();
-        let (named, tail) = keys.add_packed(packed);
+        let (named, tail) = keys.add_packed(packed, |_| ());
         keys.select(named);
         writes.clear();
         writes.begin(std::iter::empty());

@@ -103,7 +103,9 @@ impl Declaration {
         let event = repacked.or(rest.into_event()).unwrap_or(value);
         self.likeness.clear();
         Likeness::write(value, event, key, &mut self.likeness);
-        self.packed.splice(place..place, self.likeness.iter().copied());
+        self.likeness.extend_from_slice(&self.packed[place..]);
+        self.packed.truncate(place);
+        self.packed.extend_from_slice(&self.likeness);
     }
 
     #[inline]

@@ -37,7 +37,7 @@ impl<E: Event> TypedLogic<E> {
     }
 
     /// The event in a record's value, and the bytes that its codec was given.
-    #[inline]
+    #[inline(never)]
     fn parse<'v>(&self, value: &'v [u8]) -> Result<(E, Cow<'v, [u8]>), Rejection> {
         let Some(fields) = Fields::of(value) else { return self.give_to_codec(value) };
         let accepts = |probe: &[u8]| {
@@ -79,13 +79,23 @@ impl<E: Event> StreamLogic for TypedLogic<E> {
         value: &[u8],
         out: Declaring,
     ) -> Result<(), Rejection> {
-        let (mut event, value) = self.parse(value)?;
-        record.show_to(&mut event)?;
-        out.finish(
-            event.id(),
-            |keys| event.declare(keys),
-            |out| self.codec.pack(&event, &value, out),
-        )
+        // An event is built field by field, and moving it soon after would stall the processor.
+        let (mut plain, mut other);
+        let (event, value) =
+            match Fields::of(value).is_none() && !value.starts_with(BYTE_ORDER_MARK) {
+                true => {
+                    numbers::forget_doubles();
+                    plain = self.codec.parse(value);
+                    numbers::mend(&mut plain, value, || self.codec.parse(value));
+                    (plain.as_mut().map_err(|rejection| rejection.clone())?, value)
+                }
+                false => {
+                    other = self.parse(value)?;
+                    (&mut other.0, &*other.1)
+                }
+            };
+        record.show_to(event)?;
+        out.finish(event.id(), |keys| event.declare(keys), |out| self.codec.pack(event, value, out))
     }
 
     fn pack(&self, record: &SourceRecord, value: &[u8]) -> Result<Vec<u8>, Rejection> {

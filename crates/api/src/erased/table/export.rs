@@ -36,7 +36,7 @@ pub(super) fn write<T: Record>(
     stored::append(value, &mut bytes).map_err(RowError::new)?;
     let again = columns::read::<T>(columns, &mut values.iter().map(OwnedCell::cell));
     bytes.extend([0; stored::PADDING_BYTES]);
-    if again.is_ok_and(|again| stored::equals(&again, stored::Padded(&bytes))) {
+    if again.is_ok_and(|again| stored::equals(&again, stored::Padded::of(&bytes))) {
         return Ok(());
     }
     Err(RowError::new(format!(

@@ -26,7 +26,7 @@ use self::order::KeyOrder;
 use super::timers::TimerTable;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Fields, Purpose, RowError, StoredForm};
-use crate::{Placement, Record, Rejection, Table, panics, stored};
+use crate::{Placement, Record, Rejection, Table, panics, short, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
 type Visit<'v> = &'v mut dyn FnMut(Cell);
@@ -48,6 +48,8 @@ pub struct TableSchema {
     first_element_form: StoredForm,
     key_column_count: usize,
     lifetime: Option<Duration>,
+    /// Whether events read each key and row back before it is stored.
+    pub(crate) reads_back: bool,
     pub(crate) order: Option<KeyOrder>,
     typed: Arc<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
@@ -84,6 +86,7 @@ impl TableSchema {
             first_element_form: StoredForm::at::<K>(&[0]),
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
+            reads_back: table.reads_back,
             order: None,
             typed: Arc::new(table),
             is_system: false,
@@ -155,6 +158,7 @@ impl TableSchema {
     }
 
     /// Whether the application places its rows, by [`Table::placed_by`].
+    #[inline]
     pub fn is_placed(&self) -> bool {
         self.placement.0
     }
@@ -300,10 +304,40 @@ impl TableSchema {
         typed.ok_or_else(|| unregistered(table.name))
     }
 
+    /// The same if it was registered with these very types, and is not ordered.
+    #[inline(always)]
+    pub(crate) fn unordered<K: Record, R: Record>(
+        tables: &[TableSchema],
+        name_hash: u64,
+    ) -> Option<&TableSchema> {
+        let named = tables.iter().find(|schema| schema.name_hash == name_hash)?;
+        (named.has_types::<K, R>() && !named.is_ordered()).then_some(named)
+    }
+
     /// Whether it was registered with these very types.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn has_types<K: Record, R: Record>(&self) -> bool {
         self.types == TypeId::of::<Table<K, R>>()
+    }
+
+    /// As [`append_key`](Self::append_key), for an [unordered](Self::unordered) table that places its
+    /// rows by their keys. It says whether it could. If not, `out` may hold a part of the key.
+    #[inline(always)]
+    pub(crate) fn append_plain_key<K: Record>(&self, key: &K, out: &mut Vec<u8>) -> bool {
+        let start = out.len();
+        short::append_array(out, [self.id.0, 0, 0]);
+        let own = out.len();
+        if stored::append(key, out).is_err()
+            || out.len().wrapping_sub(start) > MAX_KEY_BYTES
+            || self.reads_back && stored::check_appended::<K>(out, own).is_err()
+        {
+            return false;
+        }
+        let Some((prefix, own)) = out[start..].split_first_chunk_mut::<KEY_PREFIX_BYTES>() else {
+            return false;
+        };
+        prefix[1..].copy_from_slice(&Placement::of_stored(own).slot.to_be_bytes());
+        true
     }
 
     /// Appends the stored form of a key. The registered table places it, so that no look-alike

@@ -256,7 +256,8 @@ impl TableSchema {
     /// Whether one of its declared keys stands for the whole table, or for a parent.
     #[inline]
     pub fn is_scope(&self, key: &[u8]) -> bool {
-        key == table_scope(self.id) || self.parent_of(key).is_some_and(|it| it.len() == key.len())
+        <[u8; KEY_PREFIX_BYTES]>::try_from(key).is_ok_and(|key| key == table_scope(self.id))
+            || self.parent_of(key).is_some_and(|it| it.len() == key.len())
     }
 
     /// Writes into the empty `out` the bytes with which the keys that have these first columns begin.

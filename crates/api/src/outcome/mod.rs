@@ -6,6 +6,8 @@
 //!
 //! Rows may hold frames, so a later release only adds flags. Lengths are little-endian.
 
+mod members;
+
 use std::io::{self, Write};
 
 use serde::Serialize;
@@ -66,7 +68,7 @@ impl<'a> OutcomeFrame<'a> {
             let (length, rest) = body.split_first_chunk()?;
             let reason;
             (reason, body) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-            status = Status::Rejected { reason: str::from_utf8(reason).ok()? };
+            status = Status::Rejected { reason: crate::short::text(reason)? };
         }
         if flags & HAS_EMITTED != 0 {
             let (length, rest) = body.split_first_chunk()?;
@@ -137,7 +139,21 @@ impl<'a> Outcome<'a> {
 }
 
 /// Replaces `frame` with that of an applied event.
+#[inline]
 pub(crate) fn write_applied(
+    output: &impl Serialize,
+    reserved: Reserved,
+    frame: &mut Vec<u8>,
+) -> Result<(), Rejection> {
+    frame.clear();
+    if members::write(output, frame) && frame.len() <= MAX_RESULT_BYTES - APPLIED.len() {
+        return Ok(());
+    }
+    write_any_output(output, reserved, frame)
+}
+
+#[inline(never)]
+fn write_any_output(
     output: &impl Serialize,
     reserved: Reserved,
     frame: &mut Vec<u8>,

@@ -1,11 +1,12 @@
-//! Times each step of an event inside the API, on one core: Tallyway's standard mix, and a bank with
-//! JSON events, text and lists in its rows, and `once_per_id`.
+//! Times each step of an event inside the API, on one core: Tallyway's standard mix, a bank with
+//! JSON events, text and lists in its rows, and `once_per_id`, and appends to an ordered table.
 //!
 //! Rows are handed over ready, so storage is not part of the figures. Run it with
-//! `cargo run --release -p tallyway --example cost [tallyway|bank] [ROUNDS]`.
+//! `cargo run --release -p tallyway --example cost [tallyway|bank|statements] [ROUNDS]`.
 
 mod bank;
 mod payments;
+mod statements;
 
 use std::collections::HashMap;
 use std::hint::black_box;
@@ -63,6 +64,9 @@ fn main() {
     if is_wanted("bank") {
         measure(bank::application(), bank::case, rounds);
     }
+    if is_wanted("statements") {
+        measure(statements::application(), statements::case, rounds);
+    }
 }
 
 fn measure(application: Application, case: fn(&mut SmallRng) -> Case, rounds: usize) {
@@ -112,7 +116,7 @@ impl Chunk {
             let uses = Vec::from_iter(declaration.keys().map(|(key, _)| {
                 *slots.entry(key.to_vec()).or_insert_with(|| {
                     let table = &application.tables()[usize::from(table_of(key).0)];
-                    let stored = row(table, &table.key_to_text(key).unwrap()).map(|line| {
+                    let stored = table.key_to_text(key).ok().and_then(|key| row(table, &key)).map(|line| {
                         let mut stored = Vec::new();
                         table.encode_text(line.split(','), &mut Vec::new(), &mut stored).unwrap();
                         append(&mut chunk.values, &stored)

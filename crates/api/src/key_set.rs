@@ -18,6 +18,8 @@ use crate::{Record, Rejection, Table, short, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
 const SCANNED_KEYS: usize = 16;
+/// Likewise for the scopes among them.
+const SCANNED_FOR_SCOPES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Access {
@@ -47,6 +49,8 @@ pub(crate) struct KeyPlace {
 struct Key {
     table: TableId,
     access: Access,
+    /// It is known only of the keys of a packed event.
+    is_scope: bool,
     place: KeyPlace,
 }
 
@@ -84,21 +88,20 @@ impl KeySet {
     }
 
     /// Adds the keys at the front of a packed event. Returns their places among all keys, and where
-    /// they end in the event. `each` is shown every key.
+    /// they end in the event. `is_scope` is asked of every key.
     #[inline(always)]
     pub fn add_packed(
         &mut self,
         packed: &[u8],
-        mut each: impl FnMut(&[u8]),
+        mut is_scope: impl FnMut(&[u8]) -> bool,
     ) -> (Range<usize>, usize) {
         let (first, mut keys) = (self.all.len(), PackedKeys(packed));
         let packed_end = u32::try_from(self.bytes.len() + packed.len());
         let packed_end = packed_end.expect("a frame holds under 4 GiB");
         while let Some((key, access)) = keys.next_with_access() {
-            each(key);
             let end = packed_end.wrapping_sub(keys.0.len() as u32);
             let place = KeyPlace { start: end.wrapping_sub(key.len() as u32), end };
-            self.all.push(Key { table: table_of(key), access, place });
+            self.all.push(Key { table: table_of(key), access, is_scope: is_scope(key), place });
         }
         let key_bytes = packed.len() - keys.0.len();
         self.bytes.extend_from_slice(&packed[..key_bytes]);
@@ -140,8 +143,13 @@ impl KeySet {
 
     /// A key by its place among all keys.
     #[inline]
-    pub fn among_all(&self, place: usize) -> (TableId, KeyPlace) {
-        (self.all[place].table, self.all[place].place)
+    pub fn among_all(&self, place: usize) -> KeyPlace {
+        self.all[place].place
+    }
+
+    /// The table and place of each of all the keys, unless it is a scope.
+    pub fn all_rows(&self) -> impl Iterator<Item = Option<(TableId, KeyPlace)>> {
+        self.all.iter().map(|key| (!key.is_scope).then_some((key.table, key.place)))
     }
 
     #[inline]
@@ -234,27 +242,41 @@ impl KeySet {
         self.position_in(table_of(key), &key[KEY_PREFIX_BYTES..])
     }
 
+    #[inline]
     fn position_in(&self, table: TableId, own: &[u8]) -> Option<usize> {
-        let matches = |&index: &usize| {
-            self.keys()[index].table == table && self.keys()[index].own(&self.bytes) == own
-        };
-        if self.len() <= SCANNED_KEYS {
-            return (0..self.len()).find(matches);
+        let keys = self.keys();
+        let matches = |key: &Key| key.table == table && short::are_equal(key.own(&self.bytes), own);
+        if keys.len() <= SCANNED_KEYS {
+            return keys.iter().position(matches);
         }
-        self.lookup.find(xxh3_64(own), matches).copied()
+        self.lookup.find(xxh3_64(own), |&index| matches(&keys[index])).copied()
     }
 
     /// Whether any of the keys is a scope in this table.
+    #[inline]
     pub fn has_scope_in(&self, schema: &TableSchema) -> bool {
-        let mut in_table = self.keys().iter().filter(|key| key.table == schema.id());
-        in_table.any(|key| schema.is_scope(key.stored(&self.bytes)))
+        self.keys().iter().any(|key| key.is_scope && key.table == schema.id())
     }
 
     /// The rights that the scopes give on a stored key or prefix.
     pub fn access_in_scopes(&self, schema: &TableSchema, key: &[u8]) -> Access {
-        let of_table = self.position(&table_scope(schema.id()));
-        let scopes = [of_table, schema.parent_of(key).and_then(|parent| self.position(parent))];
-        scopes.into_iter().flatten().fold(Access::NONE, |all, index| all.with(self.access(index)))
+        if self.len() > SCANNED_FOR_SCOPES {
+            let of_table = self.position(&table_scope(schema.id()));
+            let scopes = [of_table, schema.parent_of(key).and_then(|parent| self.position(parent))];
+            return scopes
+                .into_iter()
+                .flatten()
+                .fold(Access::NONE, |all, index| all.with(self.access(index)));
+        }
+        // No parent's bytes begin another's.
+        let (mut all, own) = (Access::NONE, &key[KEY_PREFIX_BYTES..]);
+        for scope in self.keys().iter().filter(|key| key.is_scope && key.table == schema.id()) {
+            let parent = scope.own(&self.bytes);
+            if own.get(..parent.len()).is_some_and(|front| short::are_equal(front, parent)) {
+                all = all.with(scope.access);
+            }
+        }
+        all
     }
 
     /// Lends `work` an empty buffer for one key.
@@ -279,7 +301,7 @@ impl KeySet {
     /// The same for one that is not here yet.
     pub fn push_stored(&mut self, key: &[u8], access: Access) -> usize {
         let copy = |bytes: &mut Vec<u8>| {
-            bytes.extend_from_slice(key);
+            short::append(bytes, key);
             Ok(())
         };
         self.push(table_of(key), access, copy).expect("copying does not fail");
@@ -358,7 +380,12 @@ impl KeySet {
     fn end_key(&mut self, table: TableId, access: Access, start: usize) {
         let end = u32::try_from(self.bytes.len()).expect("a frame holds under 4 GiB");
         short::append_array(&mut self.bytes, [0; PADDING_BYTES]);
-        self.all.push(Key { table, access, place: KeyPlace { start: start as u32, end } });
+        self.all.push(Key {
+            table,
+            access,
+            is_scope: false,
+            place: KeyPlace { start: start as u32, end },
+        });
         self.selected.end = self.all.len();
     }
 

@@ -58,6 +58,7 @@ fn with_largest_double<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
 }
 
 /// Whether every parser finds the nearest double for this number, and that keeps its digits.
+#[inline]
 fn is_short(text: &str) -> bool {
     text.len() <= DIGITS_OF_DOUBLE && !text.bytes().any(|byte| matches!(byte, b'e' | b'E'))
 }

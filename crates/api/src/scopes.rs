@@ -254,6 +254,7 @@ impl Transaction<'_> {
     }
 
     /// Makes room for the writes to keys that have been added.
+    #[inline]
     pub(crate) fn take_in_new_keys(&mut self) {
         self.writes.extend_to(self.declared.len());
         if self.declared.len() > MAX_KEYS {

@@ -120,8 +120,11 @@ impl Writes {
     }
 
     /// Makes room for the keys that the running event has come to use, which are so many in all.
+    #[inline]
     pub fn extend_to(&mut self, keys: usize) {
-        self.all.resize(self.first + keys, Change::UNNAMED);
+        while self.all.len() < self.first + keys {
+            self.all.push(Change::UNNAMED);
+        }
     }
 
     /// A key's row as the transaction sees it.

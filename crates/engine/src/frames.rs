@@ -79,7 +79,7 @@ impl<'a> Watch<'a> {
 impl FrameGuard for Watch<'_> {
     #[inline]
     fn enter(&self, call: &FrameCall) -> Ruling {
-        let FrameCall { head, packed, is_ahead, keys, row, add_changes } = *call;
+        let FrameCall { head, packed, payload, is_ahead, keys, row, add_changes } = *call;
         let rows_at_hand = &|| {
             let mut rows = self.round.map(|round| (round.rows_at_hand)(packed)).unwrap_or_default();
             add_changes(&mut rows);
@@ -96,6 +96,7 @@ impl FrameGuard for Watch<'_> {
             offset: head.offset,
             calendar: self.calendar,
             event: packed,
+            payload,
             metadata: &Metadata::NONE,
             keys,
             row: &|key| row(key),

@@ -8,7 +8,7 @@ use std::fmt;
 
 pub(crate) use ledgerline_api::erased::POISON;
 pub use ledgerline_api::erased::Ruling;
-use ledgerline_api::erased::{CalendarTime, Metadata, PackedKeys, StreamId};
+use ledgerline_api::erased::{CalendarTime, Metadata, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -57,6 +57,8 @@ pub struct Call<'a> {
     pub calendar: CalendarTime,
     /// The record's value if it is being declared, and the packed event if it is being applied.
     pub event: &'a [u8],
+    /// What the application's codec is given of that.
+    pub payload: &'a [u8],
     /// The rest of the record, if it is being declared.
     pub metadata: &'a Metadata<'a>,
     /// How many keys it has declared so far.
@@ -75,17 +77,6 @@ pub struct Attempt<'a> {
     pub is_scout: bool,
     /// Copies all the rows that it could look up, by their keys.
     pub rows_at_hand: &'a dyn Fn() -> BTreeMap<Vec<u8>, Vec<u8>>,
-}
-
-impl<'a> Call<'a> {
-    /// What the application's codec is given of the event.
-    #[inline]
-    pub fn payload(&self) -> &'a [u8] {
-        match self.id.kind {
-            CallKind::Apply => PackedKeys(self.event).into_event().unwrap_or_default(),
-            CallKind::Declare { .. } => self.event,
-        }
-    }
 }
 
 /// Watches the calls of one job, on its thread. It is asked twice an event, so it must be cheap.

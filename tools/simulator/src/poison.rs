@@ -22,7 +22,7 @@ pub struct Verdicts(pub bool);
 
 impl Guard for Verdicts {
     fn enter(&self, call: &Call) -> Ruling {
-        let (id, event) = (call.id, call.payload());
+        let (id, event) = (call.id, call.payload);
         let parse = || serde_json::from_slice::<Script>(event).ok();
         let rejects = match id.kind {
             _ if !self.0 => false,

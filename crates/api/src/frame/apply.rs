@@ -40,6 +40,7 @@ impl Frame {
             let call = FrameCall {
                 head: &event.head,
                 packed,
+                payload: tail.bytes,
                 is_ahead: true,
                 keys: 0,
                 row: &|_| None,
@@ -97,9 +98,8 @@ impl Frame {
         if overlay.tables.is_empty() || std::mem::replace(&mut overlay.is_built, true) {
             return;
         }
-        for (index, &slot) in uses.iter().enumerate() {
-            let (table, key) = keys.among_all(index);
-            if overlay.tables.contains(table) {
+        for (row, &slot) in keys.all_rows().zip(&*uses) {
+            if let Some((_, key)) = row.filter(|(table, _)| overlay.tables.contains(*table)) {
                 overlay.entry(keys, key, || slot);
             }
         }
@@ -133,7 +133,15 @@ impl Frame {
         let row = &|key| work.writes.before(key);
         let add_changes = &|all: &mut RowsByKey| overlay.add_changes(work, rows, all);
         let (head, keys) = (&event.head, uses.len());
-        let call = FrameCall { head, packed, is_ahead: false, keys, row, add_changes };
+        let call = FrameCall {
+            head,
+            packed,
+            payload: tail.bytes,
+            is_ahead: false,
+            keys,
+            row,
+            add_changes,
+        };
         let rejection = match (!is_oversized).then(|| guard.enter(&call)) {
             Some(Ruling::Run) => None,
             Some(Ruling::Hold) => return Progress::Held,

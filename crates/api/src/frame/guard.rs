@@ -28,6 +28,8 @@ pub struct FrameCall<'a> {
     pub head: &'a EventHead,
     /// The packed event.
     pub packed: &'a [u8],
+    /// The part of that which its logic packed.
+    pub payload: &'a [u8],
     /// Whether the event is only unpacked, ahead of its turn. It has no rows then.
     pub is_ahead: bool,
     /// How many keys it has declared.

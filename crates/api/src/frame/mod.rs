@@ -272,10 +272,12 @@ impl Frame {
         let (keys, tail) = work.keys.add_packed(packed, |key| {
             last_table = last_table.max(usize::from(table_of(key).0));
             let may_be_scope = key.len() == KEY_PREFIX_BYTES || ordered.contains(table_of(key));
-            if may_be_scope && application.is_scope(key) {
+            let is_scope = may_be_scope && application.is_scope(key);
+            if is_scope {
                 overlay.tables.insert(table_of(key));
                 *is_plain = false;
             }
+            is_scope
         });
         let fits = usize::from(head.stream.0) < application.streams().len()
             && keys == (first_use..uses.len())
@@ -380,7 +382,7 @@ impl Frame {
         let written = changes.iter().enumerate().filter(|(_, change)| change.is_written());
         written.map(move |(index, change)| RowWrite {
             index,
-            key: keys.bytes_at(keys.among_all(done.first_key as usize + index).1),
+            key: keys.bytes_at(keys.among_all(done.first_key as usize + index)),
             before: writes.values.get(change.before),
             after: writes.values.get(change.after),
             is_named: index < named,

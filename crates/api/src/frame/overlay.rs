@@ -2,7 +2,7 @@
 //!
 //! Only tables in which some event has a scope are indexed, so a frame without any pays nothing.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 
@@ -11,6 +11,7 @@ use super::{Row, Slot, TableSet};
 use crate::erased::stream::Work;
 use crate::erased::{Span, TableSchema, table_of};
 use crate::key_set::{KeyPlace, KeySet};
+use crate::short;
 use crate::values::Place;
 
 #[derive(Clone, Copy)]
@@ -63,7 +64,8 @@ impl Overlay {
     ) -> Entry {
         let bytes = keys.bytes_at(key);
         let hash = self.hash(bytes);
-        let is_same = |entry: &Entry| entry.hash == hash && keys.bytes_at(entry.key) == bytes;
+        let is_same =
+            |entry: &Entry| entry.hash == hash && short::are_equal(keys.bytes_at(entry.key), bytes);
         let found = self.by_key.entry(widen(hash), is_same, |entry| widen(entry.hash));
         *found.or_insert_with(|| Entry { key, slot: slot(), hash }).get()
     }
@@ -72,7 +74,8 @@ impl Overlay {
     #[inline]
     pub(crate) fn get(&self, key: &[u8], keys: &KeySet, rows: &[Row]) -> Option<Place> {
         let hash = self.hash(key);
-        let is_same = |entry: &Entry| entry.hash == hash && keys.bytes_at(entry.key) == key;
+        let is_same =
+            |entry: &Entry| entry.hash == hash && short::are_equal(keys.bytes_at(entry.key), key);
         let row = rows[self.by_key.find(widen(hash), is_same)?.slot.0 as usize];
         row.is_changed.then_some(row.place)
     }
@@ -173,7 +176,9 @@ impl Overlay {
 
     #[inline]
     fn hash(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(key) as u32
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(key);
+        hasher.finish() as u32
     }
 }
 

@@ -1,6 +1,8 @@
 //! The one place where an executor calls the application.
 
-use ledgerline_api::erased::{CalendarTime, Effects, LookUps, Metadata, Outcome, StreamId};
+use ledgerline_api::erased::{
+    CalendarTime, Effects, LookUps, Metadata, Outcome, PackedKeys, StreamId,
+};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
@@ -58,7 +60,9 @@ impl Caller<'_> {
         let (application, stream) = (&self.setup.application, partition.stream);
         let (attempt, look_ups) = scoped.unzip();
         let (calendar, metadata) = (self.calendar, &Metadata::NONE);
-        let call = Call { id, partition, offset, calendar, event, metadata, keys, row, attempt };
+        let payload = PackedKeys(event).into_event().unwrap_or_default();
+        let call =
+            Call { id, partition, offset, calendar, event, payload, metadata, keys, row, attempt };
         effects.now = calendar;
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {

@@ -188,12 +188,14 @@ fn declare(
 ) -> Result<Option<Ruling>, Unfinished> {
     let kind = CallKind::Declare { batch: batch.digest };
     let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
+    let event = record.payload.value().unwrap_or_default();
     let call = Call {
         id,
         partition: origin.partition,
         offset: record.offset,
         calendar: Default::default(),
-        event: record.payload.value().unwrap_or_default(),
+        event,
+        payload: event,
         metadata: &record.metadata,
         keys: 0,
         row: &|_| None,

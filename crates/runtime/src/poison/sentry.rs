@@ -60,7 +60,7 @@ struct Slot {
 
 impl Slot {
     fn glimpse(&self) -> Glimpse {
-        Glimpse(self.glimpse.each_ref().map(|word| word.load(Relaxed)))
+        Glimpse::from_words(self.glimpse.each_ref().map(|word| word.load(Relaxed)))
     }
 }
 
@@ -246,10 +246,8 @@ impl Post<'_> {
     #[inline]
     fn show(&self, call: &Call) {
         let Post { sentry, slot, mark, .. } = self;
-        let glimpse = Glimpse::of(call);
-        mark.inspect(|mark| mark.set(glimpse, sentry.cases));
-        let words = slot.glimpse.iter().zip(glimpse.0);
-        words.for_each(|(word, value)| word.store(value, Relaxed));
+        mark.inspect(|mark| mark.set(Glimpse::of(call), sentry.cases));
+        Glimpse::write(call, |index, word| slot.glimpse[index].store(word, Relaxed));
         slot.steps.store(slot.steps.load(Relaxed) + 1, Release);
     }
 

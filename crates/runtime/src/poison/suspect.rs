@@ -27,26 +27,46 @@ pub(super) const WORDS: usize = FIELDS + SHOWN_BYTES / 8;
 pub(super) struct Glimpse(pub [u64; WORDS]);
 
 impl Glimpse {
-    #[inline]
-    pub fn of(call @ &Call { id, partition, offset, .. }: &Call) -> Glimpse {
-        let event = call.payload();
+    pub fn of(call: &Call) -> Glimpse {
+        let mut words = [0; WORDS];
+        Glimpse::write(call, |index, word| words[index] = word);
+        Glimpse(words)
+    }
+
+    /// Gives `set` the words of a call's glimpse, except those past the end of a short event. They go
+    /// straight from the event, since a copy that is read back at once would stall the processor.
+    #[inline(always)]
+    pub fn write(call: &Call, mut set: impl FnMut(usize, u64)) {
+        let Call { id, partition, offset, payload, .. } = *call;
         let (declares, batch_or_round) = match id.kind {
             CallKind::Declare { batch } => (1, batch),
             CallKind::Apply => (0, call.attempt.map_or(0, |attempt| attempt.round.into())),
         };
-        let mut start = [0; SHOWN_BYTES];
-        let shown = event.len().min(SHOWN_BYTES);
-        start[..shown].copy_from_slice(&event[..shown]);
         let source = u64::from(partition.stream.0) << 32 | u64::from(partition.code());
-        let shape = (event.len() as u64) << 1 | declares;
+        let shape = (payload.len() as u64) << 1 | declares;
         let fields =
             [id.epoch.0, id.position, batch_or_round, shape, source, offset.cast_unsigned()];
-        let start = start.as_chunks().0;
-        let word = |index: usize| match index.checked_sub(FIELDS) {
-            None => fields[index],
-            Some(index) => u64::from_le_bytes(start[index]),
-        };
-        Glimpse(std::array::from_fn(word))
+        for (index, word) in fields.into_iter().enumerate() {
+            set(index, word);
+        }
+        let (words, rest) = payload[..payload.len().min(SHOWN_BYTES)].as_chunks();
+        for (index, word) in (FIELDS..WORDS).zip(words) {
+            set(index, u64::from_le_bytes(*word));
+        }
+        if !rest.is_empty() {
+            let word = match payload.last_chunk() {
+                Some(last) => u64::from_le_bytes(*last) >> (64 - 8 * rest.len()),
+                None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+            };
+            set(FIELDS + words.len(), word);
+        }
+    }
+
+    /// From words among which those that were not [written](Self::write) are left from earlier calls.
+    pub fn from_words(mut words: [u64; WORDS]) -> Glimpse {
+        let shown_bytes = (words[3] >> 1).min(SHOWN_BYTES as u64) as usize;
+        words[FIELDS + shown_bytes.div_ceil(8)..].fill(0);
+        Glimpse(words)
     }
 
     pub fn call(self) -> CallId {

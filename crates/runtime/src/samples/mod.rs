@@ -141,7 +141,7 @@ impl Samples {
                 taken.extend(self.take(first + number, call));
             }
         }
-        let (kinds, event) = (&stream.kinds[is_applied], call.payload());
+        let (kinds, event) = (&stream.kinds[is_applied], call.payload);
         if kinds.is_new(event) {
             match self.take(BY_KIND, call) {
                 Some(sample) => taken.push(sample),
@@ -175,7 +175,7 @@ impl Samples {
             let keys = PackedKeys(call.event).zip(0..call.keys);
             keys.map(|((key, _), index)| (copy(key), (call.row)(index).map(copy))).collect()
         });
-        let event = copy(call.payload());
+        let event = copy(call.payload);
         let metadata = rows.is_none().then(|| {
             let mut packed = Vec::new();
             call.metadata.pack(&mut packed);

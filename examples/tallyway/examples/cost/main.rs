@@ -116,11 +116,14 @@ impl Chunk {
             let uses = Vec::from_iter(declaration.keys().map(|(key, _)| {
                 *slots.entry(key.to_vec()).or_insert_with(|| {
                     let table = &application.tables()[usize::from(table_of(key).0)];
-                    let stored = table.key_to_text(key).ok().and_then(|key| row(table, &key)).map(|line| {
-                        let mut stored = Vec::new();
-                        table.encode_text(line.split(','), &mut Vec::new(), &mut stored).unwrap();
-                        append(&mut chunk.values, &stored)
-                    });
+                    let stored =
+                        table.key_to_text(key).ok().and_then(|key| row(table, &key)).map(|line| {
+                            let mut stored = Vec::new();
+                            table
+                                .encode_text(line.split(','), &mut Vec::new(), &mut stored)
+                                .unwrap();
+                            append(&mut chunk.values, &stored)
+                        });
                     chunk.rows.push((table.id(), stored));
                     Slot(chunk.rows.len() as u32 - 1)
                 })

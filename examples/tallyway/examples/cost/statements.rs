@@ -42,7 +42,11 @@ impl Event for Transfer {
         let sides = [(self.from, self.to, -self.amount), (self.to, self.from, self.amount)];
         for (own, other, amount) in sides {
             let Account { balance, lines } = transaction.get(ACCOUNTS, &own).ok_or("unknown")?;
-            transaction.put(ACCOUNTS, &own, &Account { balance: balance + amount, lines: lines + 1 });
+            transaction.put(
+                ACCOUNTS,
+                &own,
+                &Account { balance: balance + amount, lines: lines + 1 },
+            );
             transaction.put(LINES, &(own, lines), &Line { other, amount });
         }
         Ok(())

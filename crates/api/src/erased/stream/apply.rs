@@ -89,7 +89,8 @@ impl Effects {
         row: RowOf,
         look_ups: Option<&dyn LookUps>,
     ) {
-        let tail = self.load(packed, |index, _| if index < keys { row(index) } else { None });
+        let tail =
+            self.load((tables, packed), |index, _| if index < keys { row(index) } else { None });
         let Effects { now, work, runners } = self;
         let Some(tail) = tail else {
             return outcome::write_rejected(&not_unpacked(), &mut work.outcome);
@@ -116,7 +117,8 @@ impl Effects {
             (PackedKeys(packed).into_timer(), stream.outcomes.map(|table| table.0));
         let is_needed = |index, key: &[u8]| Some(index) == timer || Some(table_of(key)) == outcomes;
         let reject = |work: &mut Work| work.outcome = rejection.to_frame();
-        match self.load(packed, |index, key| if is_needed(index, key) { row(index) } else { None })
+        match self
+            .load((&[], packed), |index, key| if is_needed(index, key) { row(index) } else { None })
         {
             Some(tail) => stream.settle(&tail, self.now, &mut self.work, reject),
             None => reject(&mut self.work),
@@ -126,12 +128,14 @@ impl Effects {
     /// Takes in an event's keys and their rows, and returns the rest of it.
     fn load<'p, 'r>(
         &mut self,
-        packed: &'p [u8],
+        (tables, packed): (&[TableSchema], &'p [u8]),
         row: impl Fn(usize, &[u8]) -> Option<&'r [u8]>,
     ) -> Option<Tail<'p>> {
         let Work { keys, writes, .. } = &mut self.work;
         keys.clear();
-        let (named, tail) = keys.add_packed(packed, |_| ());
+        let (named, tail) = keys.add_packed(packed, |key| {
+            tables.get(usize::from(table_of(key).0)).is_some_and(|table| table.is_scope(key))
+        });
         keys.select(named);
         writes.clear();
         writes.begin(std::iter::empty());

@@ -349,12 +349,15 @@ impl TableSchema {
         out: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
         let (start, name) = (out.len(), self.name);
-        out.extend_from_slice(&[self.id.0, 0, 0]);
+        short::append_array(out, [self.id.0, 0, 0]);
         let unstorable = |error: &dyn Display| {
             Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
         };
         stored::append(key, out).map_err(|error| unstorable(&error))?;
-        let readable = stored::check_appended::<K>(out, start + KEY_PREFIX_BYTES);
+        let readable = match self.reads_back || !self.has_types::<K, R>() {
+            true => stored::check_appended::<K>(out, start + KEY_PREFIX_BYTES),
+            false => Ok(()),
+        };
         let of_parent = match &self.order {
             Some(order) if readable.is_ok() => {
                 let placement = order.recode(out, start + KEY_PREFIX_BYTES);

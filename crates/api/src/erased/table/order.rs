@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::TableSchema;
 use crate::columns::{Cell, Column, ColumnKind, RowError, StoredForm, convert};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, table_scope};
-use crate::{Placement, Rejection, stored};
+use crate::{Placement, Rejection, short, stored};
 
 const FROM_ZERO: u8 = 0x80;
 const UUID_BYTES: usize = 16;
@@ -71,12 +71,12 @@ impl KeyOrder {
     /// Recodes the compact key, or first columns of one, that `out` holds from `start` on. Returns
     /// the placement of its parent.
     pub fn recode(&self, out: &mut Vec<u8>, start: usize) -> Option<Placement> {
-        let (mut short, long);
+        let (copy, long): ([u8; SHORT_KEY_BYTES], _);
         let compact = match out.len() - start {
             length @ ..=SHORT_KEY_BYTES => {
-                short = [0; SHORT_KEY_BYTES];
-                short[..length].copy_from_slice(&out[start..]);
-                &short[..length]
+                short::append_array(out, [0; SHORT_KEY_BYTES]);
+                copy = *out[start..].first_chunk()?;
+                &copy[..length]
             }
             _ => {
                 long = out[start..].to_vec();
@@ -134,13 +134,23 @@ impl Coding {
     }
 
     /// Appends the column at the front of `compact`, and returns what follows it.
+    #[inline(always)]
     pub fn to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
+        // Nearly all numbers take these few steps.
+        if let (Self::Unsigned, Some((number, rest))) = (self, take_small(compact)) {
+            let (zeros, digits) = (number.leading_zeros() / 8, 8 - number.leading_zeros() / 8);
+            short::append_array(out, [FROM_ZERO + digits as u8]);
+            short::append_first(out, number.wrapping_shl(8 * zeros).to_be_bytes(), digits as usize);
+            return Some(rest);
+        }
+        self.any_to_sorting(compact, out)
+    }
+
+    fn any_to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
         match self {
             Self::U8 => take(compact, |it: u8| put_number(it.into(), 0, out)),
             Self::I8 => take(compact, |it: i8| put_signed(it.into(), out)),
-            // Both read the same bytes, and the narrower one much faster.
-            Self::Unsigned => take(compact, |it: u64| put_number(it.into(), 0, out))
-                .or_else(|| take(compact, |it| put_number(it, 0, out))),
+            Self::Unsigned => take(compact, |it| put_number(it, 0, out)),
             Self::Signed => take(compact, |it| put_signed(it, out)),
             Self::Uuid => take(compact, |it| out.extend_from_slice(it)),
             Self::Bytes => take(compact, |bytes| put_escaped(bytes, out)),
@@ -178,6 +188,20 @@ impl Coding {
         };
         written.ok().map(|()| key)
     }
+}
+
+/// A compact number of up to 63 bits, and what follows it.
+#[inline(always)]
+fn take_small(mut compact: &[u8]) -> Option<(u64, &[u8])> {
+    let mut number = 0;
+    for shift in (0..63).step_by(7) {
+        let byte = *compact.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some((number, compact));
+        }
+    }
+    None
 }
 
 fn take<'a, T: serde::Deserialize<'a>>(compact: &'a [u8], put: impl FnOnce(T)) -> Option<&'a [u8]> {
@@ -266,7 +290,7 @@ impl TableSchema {
         prefix: &impl Serialize,
         out: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
-        out.extend([self.id.0, 0, 0]);
+        short::append_array(out, [self.id.0, 0, 0]);
         stored::append(prefix, out).map_err(|error| {
             Rejection::encoding_failed(format!("a key of {} can't be stored: {error}", self.name))
         })?;

@@ -1,0 +1,1 @@
+# Frames keep rows in their stored form

@@ -19,6 +19,8 @@ const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
     "too_large",
     br#""detail":"the rows that the event declares have more than 64 MiB in all""#,
 );
+/// Only the events within so many packed bytes are prepared, as they may take far more once unpacked.
+const PREPARED_BYTES: u32 = 8 << 20;
 /// An event may leave so many bytes behind that it has only looked up, or has put and replaced.
 const SPARE_BYTES: usize = 2048;
 
@@ -32,6 +34,9 @@ impl Frame {
             let stream = &self.application.streams()[usize::from(event.head.stream.0)];
             if !stream.parses_ahead() || event.prepared.is_some() {
                 continue;
+            }
+            if event.packed.end > PREPARED_BYTES {
+                break;
             }
             let packed = &self.packed[widen(&event.packed)];
             let Some(tail) = Tail::read(&packed[event.tail as usize..], event.keys.len()) else {

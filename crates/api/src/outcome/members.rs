@@ -143,3 +143,45 @@ impl Formatter for OnOneLine {
         out.write_all(json.replace(['\n', '\r'], " ").as_bytes())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde::Serialize;
+    use serde_json::value::RawValue;
+
+    use super::super::{RESERVED_NAMES, write_any_output, write_applied};
+
+    fn check(output: impl Serialize, is_usual: bool) {
+        let (mut found, mut expected) = (Vec::new(), Vec::new());
+        assert_eq!(super::write(&output, &mut found), is_usual);
+        let written = write_applied(&output, RESERVED_NAMES, &mut found);
+        assert_eq!(written, write_any_output(&output, RESERVED_NAMES, &mut expected));
+        assert_eq!(found.escape_ascii().to_string(), expected.escape_ascii().to_string());
+    }
+
+    #[test]
+    fn an_output_comes_to_the_same_bytes_either_way() {
+        macro_rules! output {
+            ($($name:literal $field:ident: $type:ty = $value:expr),*) => {{
+                #[derive(Serialize)]
+                struct Output { $(#[serde(rename = $name)] $field: $type),* }
+                Output { $($field: $value),* }
+            }};
+        }
+        let raw = || RawValue::from_string("{\"id\":\r\n1}".into()).unwrap();
+        check((), true);
+        check(output!(), true);
+        check(
+            output!("é" a: &'static str = "id\n\"", "b" b: Option<[i8; 2]> = Some([-1, 2])),
+            true,
+        );
+        check(output!("raw" raw: Box<RawValue> = raw()), true);
+        check(output!("long" long: String = "x".repeat(super::super::MAX_RESULT_BYTES)), true);
+        check(output!("a" a: u8 = 1, "id" id: u8 = 2), false);
+        check(output!("repeat" repeat: u8 = 2), false);
+        check(output!("a\"b" a: u8 = 1), false);
+        check(output!("map" map: std::collections::BTreeMap<(), u8> = [((), 1)].into()), false);
+        check(raw(), false);
+        check(7, false);
+    }
+}

@@ -16,6 +16,8 @@ const TICK: Duration = Duration::from_millis(25);
 const NODES_PER_TICK: usize = 20;
 /// A peer must be taken for dead before its clients' timeouts end, and they ask where to go.
 const SILENT_TICKS: u32 = 4;
+/// For so many ticks after a pause, the beats that a node reads may be from during that pause.
+const WAKING_TICKS: u32 = 2;
 /// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
 const LAGGING_TICKS: usize = 10;
 const LEVEL_TICKS: usize = 3;
@@ -73,6 +75,7 @@ pub(super) struct Presence {
     done: Epoch,
     lags: bool,
     restoring_ticks: u32,
+    waking_ticks: u32,
     /// If its restore is for a reconfiguration, at how many of its ticks a sibling has seemed fit.
     overtaken_ticks: Option<u32>,
     /// For how much longer peers may be restoring for a reconfiguration.
@@ -118,14 +121,19 @@ impl Presence {
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
         self.may_be_a_stall = is_cut_off && !self.lags && 2 * (self.peers.len() + 1) > nodes;
         let must_close = is_cut_off || self.lags || self.restoring_ticks > patience_ticks;
-        if is_cut_off || self.lags {
+        // A node that keeps pausing would have its clients leave and return each time.
+        let was_dropped = self.waking_ticks > 0 && self.may_be_missed();
+        self.waking_ticks = self.waking_ticks.saturating_sub(1);
+        if is_cut_off || self.lags || was_dropped {
             let doubled = self.probation_ticks << u32::from(self.is_fit);
             self.probation_ticks = doubled.clamp(*PROBATION_TICKS.start(), *PROBATION_TICKS.end());
         } else if self.well_ticks > FORGIVEN_TICKS {
             self.probation_ticks = 0;
         }
         let is_well = has_caught_up && !must_close;
-        self.well_ticks = if must_close { 0 } else { self.well_ticks.saturating_add(1) };
+        self.well_ticks =
+            if must_close || was_dropped { 0 } else { self.well_ticks.saturating_add(1) };
+        self.is_fit &= !was_dropped;
         self.is_open = is_well || (self.is_open && !must_close);
         self.is_fit = is_well && !self.is_on_probation();
     }
@@ -134,6 +142,13 @@ impl Presence {
     /// before the next tick.
     pub fn handle_hang_up(&mut self, peer: NodeId) {
         self.has_lost_a_peer |= self.peers.remove(&peer).is_some();
+    }
+
+    /// The next tick is late by so many whole ticks.
+    pub fn handle_delay(&mut self, ticks: u32) {
+        if ticks >= SILENT_TICKS - 1 {
+            self.waking_ticks = WAKING_TICKS;
+        }
     }
 
     /// The ledger has answered a read.
@@ -400,6 +415,22 @@ mod tests {
         assert!(presence.lingers(SIBLING) && presence.beat().misses_a_peer);
         (0..LINGERING_TICKS).for_each(|_| hear(&mut presence, false, false));
         assert!(!presence.lingers(SIBLING));
+    }
+
+    #[test]
+    fn a_node_that_was_dropped_during_its_pause_leaves_its_clients_with_its_sibling_for_a_while() {
+        // If no peer has missed it, they all paused together.
+        for was_missed in [true, false] {
+            let mut presence = Presence::default();
+            hear(&mut presence, true, false);
+            presence.handle_delay(SILENT_TICKS);
+            hear(&mut presence, true, was_missed);
+            (1..*PROBATION_TICKS.start()).for_each(|_| hear(&mut presence, true, false));
+            assert!(presence.is_open());
+            assert_eq!(presence.beat().is_fit, !was_missed);
+            (0..2 * PROBATION_TICKS.start()).for_each(|_| hear(&mut presence, true, false));
+            assert!(presence.beat().is_fit);
+        }
     }
 
     #[test]

@@ -77,7 +77,8 @@ impl View {
                 false if presence.may_be_a_stall() && stopping_ticks == 0 => Openness::Doubtful,
                 false => Openness::Closed,
             });
-            let next_tick = Instant::now() + tick(self.ledger.cluster().nodes.len());
+            let tick = tick(self.ledger.cluster().nodes.len());
+            let next_tick = Instant::now() + tick;
             while let Some(standing) = &standing
                 && let Ok(peers) = timeout_at(next_tick, standing.bulletins.take_hang_ups()).await
             {
@@ -85,6 +86,7 @@ impl View {
                 self.show(standing, &presence, is_open, &mut shown);
             }
             sleep_until(next_tick).await;
+            presence.handle_delay(next_tick.elapsed().div_duration_f32(tick) as u32);
         }
     }
 

@@ -48,7 +48,8 @@ pub struct Tuning {
     pub allow_exceeding_memory: bool,
     /// The cores that each node should count on. By default, all that it may use.
     pub cores: Option<usize>,
-    /// The least time between two epochs. By default 10, or 2 on an embedded ledger or if epochs are full.
+    /// The least time between two epochs. By default 10, or 2 on an embedded ledger, if epochs are
+    /// full, or if the last has run and there is no outside Kafka.
     pub epoch_interval_ms: Option<u64>,
     /// About the most events in an epoch, shared among the lanes by their load.
     /// By default 32,768, and never over 16,384 a lane.

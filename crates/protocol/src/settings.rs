@@ -11,7 +11,8 @@ use crate::posted::TRACES_PER_SLOT;
 pub struct Settings {
     /// The least time between two epochs.
     pub epoch_interval: Duration,
-    /// Whether a full batch is spared that wait, while epochs are at least half full.
+    /// Whether a full batch is spared that wait, while epochs are at least half full. So is any batch
+    /// once the last epoch has run, unless results go to Kafka.
     pub hurries_full_batches: bool,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,

@@ -4,7 +4,8 @@
 //! other sequencers, which then owe a batch at once, even an empty one. So all lanes cut at about
 //! the same moment, and none waits in the log for the others. An epoch begins only when few enough
 //! are unfinished; under load that makes epochs longer, and the rest of the load waits in the
-//! sources.
+//! sources. Under a light load it begins as soon as the last has run, so that its batch shares a round
+//! of consensus with the last one's receipt.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -72,6 +73,8 @@ pub(crate) struct Pace {
 
 pub(crate) struct Sequencer {
     pub intakes: Intakes,
+    /// The newest epoch whose receipt this replica has appended, or waits for.
+    pub receipted: Epoch,
     lane: LaneId,
     leadership: Leadership,
     clock: Clock,
@@ -109,6 +112,7 @@ impl Sequencer {
     pub(crate) fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Sequencer {
         Sequencer {
             intakes: Intakes::new(state, keys, context),
+            receipted: context.done,
             lane: state.lane,
             leadership: Leadership::new(state.lane, context),
             clock: Clock::resuming(state.time, context.now),
@@ -347,7 +351,14 @@ impl Sequencer {
         if is_full && (hurries || splits_bursts(context)) {
             least = least.min(HURRIED_INTERVAL);
         }
-        let interval = if is_full { least } else { pace.interval };
+        // An outside Kafka pays for each epoch too.
+        let is_drained = context.settings().hurries_full_batches
+            && !context.settings().publishes
+            && self.receipted.max(context.done) >= context.begun;
+        if is_drained {
+            least = least.min(HURRIED_INTERVAL);
+        }
+        let interval = if is_full || is_drained { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
         let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
         Some(wanted_at.max(context.begun_at + interval + stagger))

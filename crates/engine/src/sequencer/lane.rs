@@ -230,6 +230,7 @@ impl Lane {
             context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
         }
         self.receipts.advance(self.sequencer.is_leading(context), context);
+        self.sequencer.receipted = self.receipts.newest_missing().unwrap_or(context.done);
         let before = context.outputs.len();
         self.sequencer.advance(&self.head, pace, context);
         if planted!("an-append-counts-before-it-is-durable")

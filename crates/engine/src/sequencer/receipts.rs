@@ -134,7 +134,11 @@ impl ReceiptBook {
         self.missing.keys().next().copied()
     }
 
-    /// Since when they have, if the receipt is not merely unread.
+    pub fn newest_missing(&self) -> Option<Epoch> {
+        self.missing.keys().next_back().copied()
+    }
+
+    /// Since when the oldest has waited, if the receipt is not merely unread.
     pub fn missed_since(&self) -> Option<Duration> {
         self.missing.values().next().map(|it| it.since).filter(|_| self.reached_end)
     }

@@ -38,6 +38,9 @@ a fault reached 100 to 300. The longest waits were 516 for a zone's power, 1,647
 ended, which the script now refuses. The slow node had been dropped and named again at each pause, so we gave it a
 probation. That this caused its 1,647 ms is a guess.
 
+A deploy then ran once with each build, at load averages of 300 for the new and 580 for the old. Both verified. The activation's
+longest wait was 1,925 ms against 4,686, which says little at such loads. In both the resize outlasted the load.
+
 ## Cutting by progress
 
 An epoch now begins when the last has run, if that is sooner than the clock. Its batch then travels with the last one's

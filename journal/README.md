@@ -28,6 +28,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 ## Running epochs fast
 
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
+- [frames](frames.md): rows stay in their stored form while events are applied, and a table may skip reading each back. It ends decoded rows.
 - [decoded-rows](decoded-rows.md): the next epoch waits only while events are applied, with no rerun and no change to applications. It ends tracks.
 - [planning-and-pacing](planning-and-pacing.md): forwarding with expiry and relays, packing, full epochs, and why a batch names its planning rules.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.

@@ -109,7 +109,7 @@ impl<K, R> Table<K, R> {
         self
     }
 
-    /// Stores keys and rows without first reading each back. That takes a third off applying Tallyway's
+    /// Stores keys and rows without first reading each back. That takes a quarter off applying Tallyway's
     /// events (`journal/frames.md`), so use it where a few hot rows limit a ledger.
     ///
     /// It is off by default, because a row that its own `Deserialize` refuses is then stored all the same.

@@ -16,7 +16,7 @@ use clap::{Parser, Subcommand};
 use ledgerline::{Application, BuildError};
 use tallyway::{ENTRIES, FX_POSITIONS, Kind, LIMITS, MovementCodec};
 
-use self::events::{DirectCodec, Refund};
+use self::events::{Direct, DirectCodec, Refund};
 use self::tables::{MERCHANTS, STATEMENTS, WALLETS};
 
 const STREAMS: [&str; 3] = ["transfers", "payments", "refunds"];
@@ -48,7 +48,9 @@ fn application() -> Result<Application, BuildError> {
         .table(STATEMENTS)
         .stream_with(STREAMS[0], 24, DirectCodec(MovementCodec(Kind::Transfer)))
         .stream_with(STREAMS[1], 36, DirectCodec(MovementCodec(Kind::Payment)))
-        .stream::<Refund>(STREAMS[2], 4);
+        .stream::<Refund>(STREAMS[2], 4)
+        .parse_ahead::<Direct>()
+        .parse_ahead::<Refund>();
     Ok(application.build()?.generating(STATEMENTS, history::from_recipe))
 }
 

@@ -6,8 +6,6 @@
 //!
 //! Rows may hold frames, so a later release only adds flags. Lengths are little-endian.
 
-mod members;
-
 use std::io::{self, Write};
 
 use serde::Serialize;
@@ -139,21 +137,7 @@ impl<'a> Outcome<'a> {
 }
 
 /// Replaces `frame` with that of an applied event.
-#[inline]
 pub(crate) fn write_applied(
-    output: &impl Serialize,
-    reserved: Reserved,
-    frame: &mut Vec<u8>,
-) -> Result<(), Rejection> {
-    frame.clear();
-    if members::write(output, frame) && frame.len() <= MAX_RESULT_BYTES - APPLIED.len() {
-        return Ok(());
-    }
-    write_any_output(output, reserved, frame)
-}
-
-#[inline(never)]
-fn write_any_output(
     output: &impl Serialize,
     reserved: Reserved,
     frame: &mut Vec<u8>,

@@ -9,6 +9,8 @@
 //! column  = the nth byte of each key that is so long, for n below 40; then likewise of the values
 //! tails   = per row: the rest of its key, and the rest of its value
 //! ```
+//!
+//! A block of short, even rows is stored as a [grid](super::grid) instead, which is quicker.
 
 use std::io::{self, Write};
 
@@ -16,6 +18,7 @@ use zstd::bulk::Decompressor;
 use zstd::stream::raw::{CParameter, Encoder};
 use zstd::stream::zio::Writer;
 
+use super::grid::{self, Grid};
 use super::row_file::{rows_in, take_lengths};
 
 /// How many of the first bytes of a key, and of a value, lie in columns.
@@ -67,14 +70,22 @@ impl Census {
 #[derive(Default)]
 pub(super) struct Packer {
     columns: Vec<u8>,
+    grid: Grid,
     encoder: Option<Encoder<'static>>,
 }
 
 impl Packer {
     /// Compresses encoded rows.
     pub fn pack(&mut self, rows: &[u8]) -> Vec<u8> {
-        let starts = self.transpose(rows);
-        self.compress(&starts).expect("any bytes can be compressed")
+        let mut out = Vec::with_capacity(rows.len());
+        let columns = match self.grid.fill(rows) {
+            Some(()) => self.grid.write_plain(&mut out),
+            None => {
+                let starts = self.transpose(rows);
+                cut(&self.columns, &starts)
+            }
+        };
+        compress(&mut self.encoder, &columns, out).expect("any bytes can be compressed")
     }
 
     fn transpose(&mut self, encoded: &[u8]) -> Cursors {
@@ -113,41 +124,59 @@ impl Packer {
         }
         starts
     }
+}
 
-    /// Flushes between columns, which ends Zstandard's block and so gives each column its own
-    /// entropy table. Short matches within a column are accidental, and not worth encoding.
-    fn compress(&mut self, starts: &Cursors) -> io::Result<Vec<u8>> {
-        let mut encoder = self.encoder.take().map_or_else(|| Encoder::new(1), Ok)?;
-        encoder.set_parameter(CParameter::MinMatch(7))?;
-        encoder.set_parameter(CParameter::HashLog(10))?;
-        encoder.set_pledged_src_size(Some(self.columns.len() as u64))?;
-        let mut zstd = Writer::new(Vec::with_capacity(self.columns.len()), encoder);
-        let mut from = 0;
-        for &start in starts.columns.as_flattened().iter().chain([&starts.tails]) {
-            if start - from >= LEAST_CODED_BYTES && start < self.columns.len() {
-                zstd.write_all(&self.columns[from..start])?;
-                zstd.flush()?;
-                from = start;
-            }
+/// Cuts a block's columns into those that each get a code.
+fn cut<'a>(columns: &'a [u8], starts: &Cursors) -> Vec<&'a [u8]> {
+    let (mut pieces, mut from) = (Vec::new(), 0);
+    for &start in starts.columns.as_flattened().iter().chain([&starts.tails]) {
+        if start - from >= LEAST_CODED_BYTES && start < columns.len() {
+            pieces.push(&columns[from..start]);
+            from = start;
         }
-        zstd.write_all(&self.columns[from..])?;
-        zstd.finish()?;
-        let (packed, encoder) = zstd.into_inner();
-        self.encoder = Some(encoder);
-        Ok(packed)
     }
+    pieces.push(&columns[from..]);
+    pieces
+}
+
+/// Appends one frame to `out`. It flushes between columns, which ends Zstandard's block and so gives
+/// each its own entropy table. Short matches within a column are accidental, and not worth encoding.
+fn compress(
+    kept: &mut Option<Encoder<'static>>,
+    columns: &[&[u8]],
+    out: Vec<u8>,
+) -> io::Result<Vec<u8>> {
+    let mut encoder = kept.take().map_or_else(|| Encoder::new(1), Ok)?;
+    encoder.set_parameter(CParameter::MinMatch(7))?;
+    encoder.set_parameter(CParameter::HashLog(10))?;
+    encoder.set_pledged_src_size(Some(columns.iter().map(|column| column.len() as u64).sum()))?;
+    let mut zstd = Writer::new(out, encoder);
+    for (index, column) in columns.iter().enumerate() {
+        if index > 0 {
+            zstd.flush()?;
+        }
+        zstd.write_all(column)?;
+    }
+    zstd.finish()?;
+    let (packed, encoder) = zstd.into_inner();
+    *kept = Some(encoder);
+    Ok(packed)
 }
 
 /// Reusable buffers for decompressing blocks.
 #[derive(Default)]
 pub(super) struct Unpacker {
     columns: Vec<u8>,
+    grid: Grid,
     decoder: Decompressor<'static>,
 }
 
 impl Unpacker {
     /// Fills `rows` with the encoded rows that were packed. `None` unless they are exactly so long.
     pub fn unpack(&mut self, packed: &[u8], rows: &mut [u8]) -> Option<()> {
+        if packed.first() == Some(&grid::TAG) {
+            return self.grid.unpack(packed, &mut self.decoder, rows);
+        }
         self.columns.resize(COUNT_BYTES + rows.len(), 0);
         let bytes = self.decoder.decompress_to_buffer(packed, &mut self.columns[..]).ok()?;
         transpose_back(&self.columns[..bytes], rows)

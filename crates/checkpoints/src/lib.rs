@@ -82,6 +82,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod grid;
 mod handovers;
 mod indexes;
 mod joining;

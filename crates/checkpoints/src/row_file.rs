@@ -25,7 +25,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::{Packer, Unpacker};
 
-const MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
+const MAGIC: &[u8; 8] = b"LLROWS\x03\x00";
+/// Such a file differs only in that none of its blocks is a [grid](super::grid).
+const EARLIER_MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
 const ENTRY_BYTES: usize = 20;
 const BLOCK_BYTES: usize = 128 << 10;
 /// A block ends with the row that fills it, and no row comes near this size.
@@ -74,7 +76,8 @@ impl RowFile {
         if xxh3_64(index) != self.index_checksum {
             return Err("its index fails its checksum");
         }
-        let entries = index.strip_suffix(MAGIC).ok_or("it has an unknown format version")?;
+        let entries = index.strip_suffix(MAGIC).or(index.strip_suffix(EARLIER_MAGIC));
+        let entries = entries.ok_or("it has an unknown format version")?;
         let mut offset = 0;
         let mut blocks = Vec::with_capacity(entries.len() / ENTRY_BYTES);
         for mut entry in entries.chunks_exact(ENTRY_BYTES) {

@@ -1,5 +1,6 @@
 //! A local folder as an object store, with the same durability that S3 gives.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
@@ -13,6 +14,7 @@ use ledgerline_support::folders::create_durably;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 
+use super::layer::{LayerName, ROWS};
 use super::objects::is_number;
 
 /// The kinds of file that are not worth their place in the page cache.
@@ -33,8 +35,7 @@ pub(super) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     unfinished.push(format!("#{}", rand::random::<u64>()));
     let write = || {
         let mut file = BackgroundFile::new(File::create_new(&unfinished)?);
-        match path.extension().is_some_and(|kind| SELDOM_READ.iter().any(|&seldom| kind == seldom))
-        {
+        match is_seldom_read(path) {
             true => file.fill_uncached(unfinished.as_ref(), bytes)?,
             false => file.write_all(bytes)?,
         }
@@ -43,6 +44,14 @@ pub(super) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     };
     write().inspect_err(|_| drop(fs::remove_file(&unfinished)))?;
     sync(folder)
+}
+
+/// A base of rows does not count, as a new ledger's nodes read theirs at once.
+fn is_seldom_read(path: &Path) -> bool {
+    let name = path.file_name().and_then(OsStr::to_str).unwrap_or_default();
+    let (stem, kind) = (name.split('.').next(), name.rsplit('.').next().unwrap_or_default());
+    let layer = stem.filter(|_| kind == ROWS).and_then(LayerName::parse);
+    SELDOM_READ.contains(&kind) || layer.is_some_and(|layer| layer.from.is_some())
 }
 
 /// Makes an object of a finished file of this length, without copying it. Its folder is left to sync.

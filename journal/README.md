@@ -141,7 +141,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [store-outages](store-outages.md): checkpoints that wait on the nodes' disks.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work and lowering its priority, and why both were deleted.
-- [saving-rows](saving-rows.md): only the uploader sorts, why files stay sorted and compressed, and what a backup did to the p99.
+- [saving-rows](saving-rows.md): only the uploader sorts, why files stay sorted, a quicker compression, and what is known of a backup's cost.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.

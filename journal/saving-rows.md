@@ -25,8 +25,8 @@ busy row's repeats within an epoch in, which the engine drops. Figures are the b
 
 - **Writes as they lie take 112 bytes,** which is over the budget before any merging. Each repeat would also be read again by every merge and restore.
 - **Sorting costs only 22 to 40 ns more than dropping the repeats** in the cheapest other way. That is a hundredth of an event's budget. Unsorted files would need a second reader, which holds a whole slot of every layer, and would move the sort into restores.
-  So no format changed, and restores, exports, backups, resizes and repairs read what they did.
-- **Compression stays.** It is the dearest step, and entries gain least: 13 bytes for 110 ns. But that is 6% of the bytes that an event may write, and 3% of its CPU. A buffered write costs 2 ns a byte on this VM, and a backup copies each byte again.
+  So restores, exports, backups, resizes and repairs read what they did.
+- **Compression stays,** and is [now quicker](#a-grid-compresses-in-half-the-time). It was the dearest step, and entries gain least: 13 bytes for 110 ns. But that is 6% of the bytes that an event may write, and 3% of its CPU. A buffered write costs 2 ns a byte on this VM, and a backup copies each byte again.
 
 ## What changed
 
@@ -37,6 +37,50 @@ busy row's repeats within an epoch in, which the engine drops. Figures are the b
 
 **The price** is that the sum vouches for the writes, and no longer for the very bytes that are uploaded. A bit that flips in the uploader's memory before the sort used to halt the ledger. It now reaches the file, as one that flipped during compression always could.
 
-## What failed
+## A grid compresses in half the time
 
-Moving columns in squares of 8 by 8 bytes, a word at a time, took 4% off the transposing and 11% off its inverse, by a profile. The time goes to each row's lengths and to Zstandard's tables. It was not kept.
+Turning rows into columns took two fifths of the time, byte by byte, and Zstandard spent much of the rest on columns that are constant or random.
+
+**The first try failed.** Moving the same columns in squares of 8 by 8 bytes took only 4% off the turning and 11% off its inverse, by a profile. Each row's two parts and its ragged end cost as much as before.
+
+**So short rows are padded to one width,** lengths and all, and eight whole rows turn at once, in loops that the compiler vectorises. A constant column is stored as its byte, and one whose sample looks random as it is. Wider rows, keys of
+several lengths and blocks of under 256 rows keep the older form. Row files have version 3, and version 2 is still read. With the program above, at 600,000/s, the best of nine, twice in turn:
+
+| for each event | columns | grid |
+| --- | --- | --- |
+| compressing, ns | 249, 196 | **150, 107** |
+| decompressing, ns | 89, 96 | **66, 76** |
+| bytes | 48 | 48 |
+
+Deltas and merged layers in a folder also bypass the page cache, as segments do. That was not timed for rows.
+
+## Merging
+
+A sixty-fourth of the tables, 128 deltas of 600,000/s, in tmpfs, once for each form, side by side on a machine with a load of over 100. Wallets and limits shared one table there, which compresses worse.
+
+| for each event | columns | grid |
+| --- | --- | --- |
+| merging, ns | 485 | 386 |
+| its bytes | 32 | 33 |
+| reading the merged entries, ns | 66 | 50 |
+| uploading, with the sort and the page cache, ns | 542 | 569 |
+
+The last row contradicts the table before it. It was taken under a profiler, which the other form was not, and was not repeated.
+
+**So the target of 300 ns with merging is missed.** By the parts, an event takes about 250 ns and 48 bytes, and merging adds about 390 ns and 33 bytes. Nearly half of a merge goes to reading rows of resident tables that a later
+delta replaces. A base that is written from memory would spare that, but it would rest on one replica's word. The other half is the one rewrite of each entry, which only bounds the number of layers.
+
+## A backup and the p99: not explained
+
+With a backup, the p99 was [over three times as high](runs/benchmarks-new-features.md). The guess was the copying of checkpoints: eight files of 16 MiB at once, which the backup's store syncs on the ledger's disk.
+A follower now spreads a checkpoint's files over up to 5 s. **That it lowers the p99 is not shown.** The machine had a load of 60 to 140 from other work throughout.
+
+| trial | what it showed |
+| --- | --- |
+| `b4b83b40`, embedded, 100,000/s on four cores, once | A p99 of 74 ms without a backup and 123 with one. The only slow second was about when the first copy ran. |
+| The same in turn with the even pace, six runs | Before: 166 without, and 84 and 172 with. After: 209 without, and 737 and 330 with. Other trials shared the cores, so this is noise, or worse. |
+| A process that syncs 32 KiB every 10 ms, while a follower copies 200 MB; five times each | The p99 of a sync was 10 to 14 ms in both. The follower's peak was 225 to 242 MiB before, and 104 to 110 after. The copy took 9 to 11 s, and then 11. |
+| The same beside 512 MiB of plain files, written eight at once or evenly; four times each | 13 to 18 ms alone, 15 to 21 in a burst, and 16 to 18 evenly. |
+
+So on this VM's disk a burst hardly delays a sync. That leaves the cores that the benchmark's S3 server and relay take in a burst, and the log servers' reads from disk for a follower that is behind.
+`scripts/benchmark-backup.py --store-dir` puts the backup on another disk. Run it on an idle machine, and delete the pace if it gains nothing there.

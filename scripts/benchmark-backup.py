@@ -72,7 +72,7 @@ def wait_a_moment(process: subprocess.Popen[bytes], log: Path) -> None:
 
 
 @contextlib.contextmanager
-def backup_store(work: Path, round_trip: float) -> Iterator[None]:
+def backup_store(work: Path, store_dir: str | None, round_trip: float) -> Iterator[None]:
     """Describes it in near.toml and far.toml."""
     with socket.create_server(("127.0.0.1", 0)) as free:
         listener, port = socket.create_server(("127.0.0.1", 0)), free.getsockname()[1]
@@ -82,8 +82,8 @@ def backup_store(work: Path, round_trip: float) -> Iterator[None]:
             "region = 'us-east-1'\nanonymous = true\n"
         )
     multiprocessing.Process(target=relay, args=(listener, port, round_trip), daemon=True).start()
-    server: Command = [LEDGERLINE, "local", "s3", "--dir", work / "s3", "--host", "127.0.0.1", "--port", str(port)]
-    with running(server, work / "s3.log") as process:
+    server: Command = [LEDGERLINE, "local", "s3", "--host", "127.0.0.1", "--port", str(port), "--dir"]
+    with tempfile.TemporaryDirectory(dir=store_dir or work) as folder, running([*server, Path(folder).resolve() / "s3"], work / "s3.log") as process:
         while True:
             wait_a_moment(process, work / "s3.log")
             with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
@@ -139,6 +139,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--round-trip-ms", type=int, default=80, help="to the backup's store [80]")
     parser.add_argument("--dir", help="works in a new folder under this one, and deletes that afterwards")
+    parser.add_argument("--store-dir", help="keeps the backup under this folder, such as one on another disk")
     parser.add_argument("--no-baseline", action="store_true", help="leaves out the run without a backup")
     parser.add_argument("--no-build", action="store_true", help="uses the binary that is already built")
     options, others = parser.parse_known_args()
@@ -151,7 +152,7 @@ def main() -> None:
         if not options.no_baseline:
             with running(command, log) as benchmark:
                 without = figures("without", benchmark, log)
-        with backup_store(work, options.round_trip_ms / 1000), running(command, log) as benchmark:
+        with backup_store(work, options.store_dir, options.round_trip_ms / 1000), running(command, log) as benchmark:
             line = follow(work, benchmark, log)
             followed = figures("with", benchmark, log)
             seconds = restore(work, followed)

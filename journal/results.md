@@ -96,3 +96,22 @@ threads: 20 µs in the kernel, and about as much in hyper, axum and their alloca
 `bench` drew, compressed and parsed on one thread each. It now has a crew of those for each million events a second. Drawing ahead of the schedule was rejected, since
 it would have taken a millisecond or two off every latency, against the versions that it is compared with. `verify`'s serial thread took 720 ns an event on a busy machine, mostly
 in look-ups of two dependent cache misses. Its tables now hold rows in place, so that one touch fetches each.
+
+## What it came to
+
+An embedded ledger with 2 million wallets took 150,000 events/s over native topics for 14 s, in batches of 60 ms, which are as large as those of 900,000/s. Old and new ran in
+turns, on four cores of an overloaded machine, under `perf`. Three more runs were void, as the machine's load passed 600. Figures are for each event.
+
+| | before | after |
+| --- | --- | --- |
+| the sampler and the poison guard, ns | 372, 359, 386 | 96, 114, 108 |
+| the order log's threads, ns | 285, 330, 392 | 170, 262, 315 |
+| the checkpoint store's threads, ns; other changes to rows count too | 705, 711, 1,120 | 251, 188, 511 |
+| the Kafka port's threads, ns | 448, 474, 507 | 504, 505, 551 |
+| bytes written by the whole process | 301, 301, 301 | 222, 252, 257 |
+| `bench`, µs | 1.31, 1.31, 1.42 | 1.24, 1.15, 1.23 |
+
+**Sockets and the log miss their 550 ns,** by a fifth to a half. The port now renders results, and gained less than that from its spared copy. A batch is still decompressed twice, once
+to check it and once to declare it. Its checksums take about 4 ns a pass, so none was removed. The bytes vary because short checkpoints leave many of the log's files under three quarters used.
+
+Nothing here was run at 5,000,000 events/s, for lack of cores. The crews of `bench` were offered 3,000,000/s for 2 s, and `verify` passed on that.

@@ -2,7 +2,8 @@
 //!
 //! Each event reads and writes three resident rows, chosen evenly, and adds one row to a table that is
 //! not resident. The filter of that table costs nothing here. The arguments are the millions of rows in
-//! each of the three tables, the events in an epoch, and optionally `ordered`.
+//! each of the three tables, the events in an epoch, and which tables are ordered: `none`, the `resident`
+//! ones, or the `appended` one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -70,13 +71,16 @@ fn account_key(table: u8, id: u64) -> Vec<u8> {
     stored_key(table, &own)
 }
 
-fn new_ranges(rows: u64, is_ordered: bool) -> Vec<RangeRows> {
+fn new_ranges(rows: u64, ordered: &str) -> Vec<RangeRows> {
+    let is_ordered = ordered == "resident";
     let mut application = Application::builder("rows", 1);
     for name in ["a", "b", "c"] {
         let table = Table::<(u32, u32), Value>::new(name, &["parent", "id"]);
         application = application.table(if is_ordered { table.ordered_under(1) } else { table });
     }
-    let application = application.table(Table::<u32, Value>::new("entries", &["id"]));
+    let entries = Table::<(u32, u32), Value>::new("entries", &["parent", "id"]);
+    let application =
+        application.table(if ordered == "appended" { entries.ordered_under(1) } else { entries });
     let application = application.stream::<Nothing>("events", 1).build().unwrap();
     let setup = Setup {
         layout: Layout::new(&application, 1, 1, 1),
@@ -153,7 +157,7 @@ fn main() {
     let number =
         |place, default| std::env::args().nth(place).map_or(default, |it| it.parse().unwrap());
     let (rows, events) = (number(1, 10) as u64 * 1_000_000, number(2, 16_384));
-    let mut ranges = new_ranges(rows, std::env::args().nth(3).is_some());
+    let mut ranges = new_ranges(rows, &std::env::args().nth(3).unwrap_or_default());
     let (mut dice, mut window, mut loan) =
         (SmallRng::seed_from_u64(1), VecDeque::new(), Vec::new());
     let (mut epoch, epochs) = (Epoch(0), EVENTS_PER_CHECKPOINT / events);

@@ -2,7 +2,7 @@
 //! far faster than the checkpoint store's layers. It is only a cache.
 //!
 //! ```text
-//! block ...   LZ4 of some slots, each as four bytes of length and its records
+//! block ...   some slots, each as four bytes of length and its records; under LZ4 if that pays
 //! index       JSON: whose rows these are, from when, and each block's place and checksum
 //! end         the index's length and checksum, eight bytes each
 //! ```
@@ -38,6 +38,8 @@ use crate::tables::Tables;
 const LEAST_CHECKPOINTS: u32 = 4;
 /// A checkpoint remembers twice as many of its ancestors.
 const MOST_CHECKPOINTS: u32 = 1024;
+/// Rows of numbers hardly shrink. While they don't, only one block in so many tries.
+const BLOCKS_PER_TRIAL: usize = 32;
 const END_BYTES: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,8 @@ struct Block {
     slots: Range<u16>,
     place: Range<u64>,
     checksum: u64,
+    #[serde(default)]
+    is_plain: bool,
 }
 
 /// An image that is being written. Until it is finished, the one before it counts.
@@ -120,11 +124,17 @@ impl Image<'_> {
             self.rows += slot.len();
             self.index.bytes += slot.memory_bytes();
         }
-        let bytes = lz4_flex::block::compress_prepend_size(&records.0);
+        let blocks = &self.index.blocks;
+        let tries = blocks.len().is_multiple_of(BLOCKS_PER_TRIAL)
+            || blocks.last().is_some_and(|last| !last.is_plain);
+        let compressed = tries.then(|| lz4_flex::block::compress_prepend_size(&records.0));
+        let compressed = compressed.filter(|bytes| bytes.len() < records.0.len() / 3 * 2);
+        let is_plain = compressed.is_none();
+        let bytes = compressed.unwrap_or(records.0);
         let (first, start) = (self.slots_left().start, self.bytes());
         self.file.write_all(&bytes)?;
         let (slots, place) = (first..first + slots.len() as u16, start..start + bytes.len() as u64);
-        self.index.blocks.push(Block { slots, place, checksum: xxh3_64(&bytes) });
+        self.index.blocks.push(Block { slots, place, checksum: xxh3_64(&bytes), is_plain });
         Ok(())
     }
 
@@ -203,8 +213,11 @@ impl Tables {
             |block| {
                 let bytes = read(block.place.clone())?;
                 check(xxh3_64(&bytes) == block.checksum, "a block fails its checksum")?;
-                let bytes =
-                    lz4_flex::block::decompress_size_prepended(&bytes).map_err(io::Error::other)?;
+                let bytes = match block.is_plain {
+                    true => bytes,
+                    false => lz4_flex::block::decompress_size_prepended(&bytes)
+                        .map_err(io::Error::other)?,
+                };
                 let mut rest = &bytes[..];
                 for slot in block.slots.clone() {
                     let (length, after) =

@@ -57,6 +57,8 @@ struct Content {
     keys: Vec<KeyRecords>,
     topics: Option<SavedTopics>,
     changes: BTreeMap<Bytes, Option<Bytes>>,
+    /// What real nodes compare in place of the changes.
+    write_sum: u64,
 }
 
 pub struct Checkpointer {
@@ -68,6 +70,8 @@ pub struct Checkpointer {
     set_aside: Epoch,
     /// The rows on its disk that are ahead of the stored checkpoint.
     pub flushed: BTreeMap<Bytes, Option<Bytes>>,
+    /// The sum of the writes that it has flushed since its last part.
+    flushed_sum: u64,
 }
 
 impl Checkpointer {
@@ -78,13 +82,20 @@ impl Checkpointer {
             is_storing: false,
             set_aside: Epoch(0),
             flushed: BTreeMap::new(),
+            flushed_sum: 0,
         }
     }
 }
 
 fn copy_of(rows: &Changes) -> BTreeMap<Bytes, Option<Bytes>> {
-    let copy = Bytes::copy_from_slice;
-    rows.iter().map(|(key, row)| (copy(key), row.map(copy))).collect()
+    let (copy, ranges) = (Bytes::copy_from_slice, rows.ranges());
+    let rows = ranges.iter().flat_map(|range| &range.tables).flat_map(|table| table.iter());
+    rows.map(|(key, row)| (copy(key), row.map(copy))).collect()
+}
+
+fn add_write_sums(sum: u64, rows: &Changes) -> u64 {
+    let tables = rows.ranges().into_iter().flat_map(|range| range.tables);
+    tables.fold(sum, |sum, table| sum.wrapping_add(table.write_sum))
 }
 
 impl CheckpointStore {
@@ -171,6 +182,8 @@ impl World<'_> {
         self.coverage.note("rows flushed");
         let Checkpointer { pending, is_storing, .. } = &self.process(id).checkpointer;
         check!(pending.is_empty() && !is_storing, Conduct, "a flush overtakes a checkpoint");
+        let flushed_sum = &mut self.process(id).checkpointer.flushed_sum;
+        *flushed_sum = add_write_sums(*flushed_sum, rows);
         let (rows, delay) = (copy_of(rows), self.delay(self.scenario.latencies.fetch));
         self.later(id, delay, move |world| {
             world.process(id).residence.follow(&rows);
@@ -210,6 +223,7 @@ impl World<'_> {
 
     pub(super) fn save(&mut self, id: ProcessId, part: &Part) -> Verdict {
         let (node, epoch) = (self.process(id).node, part.epoch);
+        let flushed_sum = std::mem::take(&mut self.process(id).checkpointer.flushed_sum);
         let (own, checkpointer) = (copy_of(&part.rows), &self.process(id).checkpointer);
         let is_first = checkpointer.pending.is_empty() && !checkpointer.is_storing;
         let flushed = checkpointer.flushed.clone().into_iter().filter(|_| is_first);
@@ -222,6 +236,7 @@ impl World<'_> {
             keys: part.keys.clone(),
             topics: part.topics.as_deref().map(SavedTopics::of),
             changes: flushed.chain(own.clone()).collect(),
+            write_sum: add_write_sums(flushed_sum, &part.rows),
         };
         let ever_resident = &self.process(id).residence.ever_resident;
         let is_stored = |key: &[u8]| !ever_resident.contains(&table_of(key).0);

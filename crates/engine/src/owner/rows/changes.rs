@@ -48,11 +48,6 @@ impl Changes {
         self.generations.iter().any(|(_, rows)| rows.has_spilled())
     }
 
-    /// Checks the spilled rows again, for a reader that has copied them.
-    pub fn check(&self) {
-        self.generations.iter().for_each(|(_, rows)| rows.check());
-    }
-
     /// No more rows than this were written.
     pub fn most_rows(&self) -> usize {
         self.generations.iter().map(|(_, rows)| rows.most_writes()).sum()
@@ -61,14 +56,6 @@ impl Changes {
     /// The rows; `None` if one was deleted. A key may come several times, and then its last value
     /// counts. The order and the repeats differ from replica to replica.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.by_range().flatten()
-    }
-
-    /// The same, in ranges of slots that don't overlap.
-    pub fn by_range(
-        &self,
-    ) -> impl Iterator<Item = impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone + Send> + Clone + Send
-    {
-        self.generations.iter().map(|(_, rows)| rows.changes(|_| true))
+        self.generations.iter().flat_map(|(_, rows)| rows.changes(|_| true))
     }
 }

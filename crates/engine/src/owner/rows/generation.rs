@@ -16,9 +16,10 @@ use ledgerline_protocol::saved::{Row, TableChanges, put_row, row_bytes};
 use ledgerline_protocol::{Epoch, Scan};
 
 use super::arena::{Arena, ArenaAddress};
+use super::in_order::InOrder;
 use super::index::{Index, RowId};
 use super::prefetch::Loads;
-use super::scan::{in_order_of, merge};
+use super::scan::{Run, in_order_of, merge};
 use super::sort_key::SortKey;
 use super::write_log::{LARGEST_BLOCK_BYTES, Position, WriteLog};
 use crate::Spill;
@@ -51,7 +52,7 @@ pub(super) struct Generation {
     /// Apart from the rows, so that finding and sorting keys does not page in rows that are spilled.
     keys: Arena,
     rows: Arena,
-    ordered: Ordered,
+    ordered: InOrder,
     log: WriteLog,
     /// How many of the log's writes are to resident tables.
     resident_writes: usize,
@@ -70,16 +71,6 @@ pub(super) struct Overflow {
     pub spill: Spill,
 }
 
-/// The cells of ordered tables whose rows the state store may lack, and the memory that this takes.
-#[derive(Default)]
-struct Ordered {
-    rows: ByKey,
-    deletes: ByKey,
-    bytes: usize,
-}
-
-type ByKey = BTreeMap<SortKey, CellId>;
-
 #[derive(Clone, Copy)]
 struct Cell {
     key: ArenaAddress,
@@ -91,8 +82,15 @@ struct Cell {
     key_bytes: u16,
     state: State,
     written: bool,
-    /// Whether scans find it.
-    is_in_order: bool,
+    order: Order,
+}
+
+/// Where scans find a cell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Order {
+    Nowhere,
+    Waiting,
+    Sorted,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -121,7 +119,7 @@ impl Generation {
             cell_count: 0,
             keys: Arena::new(overflow.spill.clone()),
             rows: Arena::new(overflow.spill.clone()),
-            ordered: Ordered::default(),
+            ordered: InOrder::default(),
             log: WriteLog::new(overflow.spill.clone()),
             resident_writes: 0,
             overflow,
@@ -133,13 +131,6 @@ impl Generation {
     /// Whether its keys, rows or log have outgrown their share of the memory.
     pub fn has_spilled(&self) -> bool {
         self.keys.spilled_bytes + self.rows.spilled_bytes + self.log.spilled_bytes > 0
-    }
-
-    /// Checks all of it that is spilled.
-    pub fn check(&self) {
-        self.keys.check();
-        self.rows.check();
-        self.log.check();
     }
 
     /// How many rows can be found.
@@ -246,7 +237,7 @@ impl Generation {
             key_bytes: u16::try_from(key.len()).expect("keys are short"),
             state: State::Unfilled,
             written: false,
-            is_in_order: false,
+            order: Order::Nowhere,
         });
         self.cell_count += 1;
         cell
@@ -288,19 +279,21 @@ impl Generation {
 
     /// Gives a cell a write that is in a log already.
     pub fn restate(&mut self, cell: CellId, row: Option<&[u8]>, is_ordered: bool) {
-        if is_ordered && !planted!("a-scan-misses-a-resident-write") {
-            self.keep_in_order(cell, row.is_some());
-        }
+        let had_row = self.cell(cell).state == State::Present;
         self.fill(cell, row);
+        if is_ordered && !planted!("a-scan-misses-a-resident-write") {
+            self.keep_in_order(cell, had_row);
+        }
     }
 
     /// Writes to a cell.
     #[inline]
     pub fn set(&mut self, cell: CellId, row: Option<&[u8]>, is_ordered: bool) {
-        if is_ordered {
-            self.keep_in_order(cell, row.is_some());
-        }
+        let had_row = self.cell(cell).state == State::Present;
         self.put(cell, row, true);
+        if is_ordered {
+            self.keep_in_order(cell, had_row);
+        }
     }
 
     /// Writes to a key, which need not have a cell.
@@ -337,34 +330,64 @@ impl Generation {
         self.log.add_to_sum(table, hash);
     }
 
-    /// Lets scans find a cell that is about to get a row, or else to be deleted.
-    fn keep_in_order(&mut self, id: CellId, gets_row: bool) {
-        let cell = *self.cell(id);
-        cell_mut(&mut self.cells, id).is_in_order = true;
-        let key = self.keys.get(cell.key, cell.key_bytes.into());
-        let Ordered { rows, deletes, bytes } = &mut self.ordered;
-        let (to, from) = if gets_row { (rows, deletes) } else { (deletes, rows) };
-        if !cell.is_in_order {
-            let key = SortKey::new(key);
-            *bytes += key.bytes();
-            to.insert(key, id);
-        } else if gets_row != (cell.state == State::Present) {
-            to.extend(from.remove_entry(&SortKey::new(key)));
+    /// Lets scans find a cell that has just been given a row, or deleted.
+    fn keep_in_order(&mut self, id: CellId, had_row: bool) {
+        let cell = cell_mut(&mut self.cells, id);
+        let (key, has_row) =
+            (self.keys.get(cell.key, cell.key_bytes.into()), cell.state == State::Present);
+        match cell.order {
+            Order::Nowhere => {
+                cell.order = Order::Waiting;
+                let overflowed = self.ordered.add(key, id);
+                self.sort_in(overflowed);
+            }
+            Order::Sorted if has_row != had_row => self.ordered.change_trees(key, has_row),
+            Order::Waiting | Order::Sorted => {}
         }
+    }
+
+    #[inline]
+    fn sort_in(&mut self, cells: Vec<CellId>) {
+        for id in cells {
+            let cell = cell_mut(&mut self.cells, id);
+            cell.order = Order::Sorted;
+            let key = self.keys.get(cell.key, cell.key_bytes.into());
+            self.ordered.sort_in(key, id, cell.state == State::Present);
+        }
+    }
+
+    /// Sorts the cells that a scan may meet.
+    pub fn prepare_for(&mut self, scan: &Scan) {
+        let waiting = self.ordered.take_waiting(scan);
+        self.sort_in(waiting);
     }
 
     /// The writes within a scan's bounds, in its order.
     pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
-        let runs = [&self.ordered.rows, &self.ordered.deletes].map(|it| self.within(it, scan));
+        let waiting =
+            self.ordered.waiting(scan).filter(|_| !planted!("a-scan-misses-unsorted-writes"));
+        let waiting = waiting.map(|cell| self.write_in(self.cell(cell)));
+        let bounds = &scan.start[..]..&scan.end[..];
+        let mut waiting = Vec::from_iter(waiting.filter(|(key, _)| bounds.contains(key)));
+        waiting.sort_unstable_by_key(|&(key, _)| key);
+        let runs: [Run; 3] = [
+            Box::new(self.within(&self.ordered.rows, scan)),
+            Box::new(self.within(&self.ordered.deletes, scan)),
+            Box::new(in_order_of(scan, waiting.into_iter())),
+        ];
         merge(runs.into_iter(), scan.is_descending)
     }
 
-    /// The same without the deletes.
+    /// The same without the deletes, for a scan that it has been [prepared for](Self::prepare_for).
     pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
         self.within(&self.ordered.rows, scan)
     }
 
-    fn within<'a>(&'a self, cells: &'a ByKey, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
+    fn within<'a>(
+        &'a self,
+        cells: &'a BTreeMap<SortKey, CellId>,
+        scan: &'a Scan,
+    ) -> impl Iterator<Item = Row<'a>> {
         let cells = cells.range(SortKey::new(&scan.start)..SortKey::new(&scan.end));
         in_order_of(scan, cells).map(|(_, &cell)| self.write_in(self.cell(cell)))
     }

@@ -23,6 +23,8 @@ const VACANT: u8 = 0;
 const OUTSIDE: u8 = u8::MAX;
 /// A record's first word is compared at once.
 const WORD_BYTES: usize = size_of::<u64>();
+/// Small rows are mostly numbers, which take more bytes as they grow. So they get room for that.
+const LEAST_INLINE_STRIDE: usize = 16;
 const STRIDE_STEP: usize = 4;
 const LARGEST_STRIDE: usize = 128;
 /// A row outside costs a second wait for memory, which is worth about so many bytes.
@@ -144,7 +146,12 @@ impl HashedRows {
             let larger = classes[stride / STRIDE_STEP + 1..].iter();
             larger.map(|(rows, bytes)| rows * penalty_bytes + bytes).sum()
         };
-        let strides = (WORD_BYTES..=LARGEST_STRIDE).step_by(STRIDE_STEP);
+        // Rows that are mostly outside need only the shortest places.
+        let are_large =
+            classes[..=LEAST_INLINE_STRIDE / STRIDE_STEP].iter().map(|it| it.0).sum::<usize>()
+                < count / 2;
+        let strides = (LEAST_INLINE_STRIDE..=LARGEST_STRIDE).step_by(STRIDE_STEP);
+        let strides = strides.chain(are_large.then_some(WORD_BYTES));
         let cost = |&stride: &usize| places * stride + outside(stride, OUTSIDE_PENALTY_BYTES);
         let stride = strides.min_by_key(cost).expect("there are strides");
         let outside_bytes = outside(stride, 0);
@@ -210,6 +217,28 @@ impl HashedRows {
         let (place, places) = hint.map_or((self.first_place(probe), 3), |place| (place, 1));
         let start = place as usize * stride;
         loads.add(&self.records, [start, start + (places * stride).clamp(1, 65) - 1]);
+    }
+
+    /// Whether enough rows are outside that those are worth loading ahead.
+    #[inline(always)]
+    pub fn has_many_outside(&self) -> bool {
+        self.outside.len() > self.records.len() / 32
+    }
+
+    /// Adds the row outside that the key most likely has, once its places have been loaded.
+    #[inline]
+    pub fn aim_outside(&self, probe: &Probe, hint: Option<u32>, loads: &mut Loads) {
+        if !self.has_many_outside() {
+            return;
+        }
+        let first = hint.filter(|&place| place < self.places).unwrap_or(self.first_place(probe));
+        let places = std::iter::successors(Some(first), |&place| Some(self.after(place)));
+        let mut records = places.map(|place| self.record(place)).take_while(|it| it[0] != VACANT);
+        if let Some(record) =
+            records.by_ref().take(4).find(|it| it[..4] == probe.tag().to_le_bytes())
+        {
+            loads.add(&self.outside, [offset_in(record), offset_in(record) + 48]);
+        }
     }
 
     /// The key's place, which may be `hint`, or else the vacant one that it would get.

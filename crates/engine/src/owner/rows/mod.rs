@@ -25,6 +25,7 @@ mod generation;
 mod generations;
 mod handle;
 mod hashed_rows;
+mod in_order;
 mod index;
 mod key_filter;
 mod moves;

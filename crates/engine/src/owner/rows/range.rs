@@ -139,10 +139,8 @@ impl RangeRows {
                 has_unresolved |= probe.is_none() && self.generations.seen(*handle).is_none();
                 burst.push((key, handle, probe));
             }
-            for (key, handle, probe) in &burst {
-                self.aim(key, probe, **handle, false, &mut loads);
-            }
-            loads.start();
+            let keys = burst.iter().map(|(key, handle, probe)| (*key, **handle, probe));
+            self.load(keys, false, &mut loads);
             if has_unresolved {
                 self.resolve(burst.iter_mut().map(|(key, handle, _)| (*key, &mut **handle)));
             }
@@ -183,19 +181,31 @@ impl RangeRows {
         Some(Probe::new(&key[KEY_PREFIX_BYTES..], self.seed))
     }
 
-    /// Adds what reading or writing a key's row will need.
+    /// Begins to load what reading or writing a burst's rows will need.
     #[inline(always)]
-    fn aim(
+    fn load<'a>(
         &self,
-        key: &[u8],
-        probe: &Option<Probe>,
-        handle: RowHandle,
+        keys: impl Iterator<Item = (&'a [u8], RowHandle, &'a Option<Probe<'a>>)> + Clone,
         is_for_write: bool,
         loads: &mut Loads,
     ) {
-        match self.resident(table_of(key)).zip(probe.as_ref()) {
-            Some((resident, probe)) => resident.aim(key, probe, handle, loads),
-            None => self.generations.aim(key, handle, is_for_write, loads),
+        let mut has_rows_outside = false;
+        for (key, handle, probe) in keys.clone() {
+            match self.resident(table_of(key)).zip(probe.as_ref()) {
+                Some((resident, probe)) => {
+                    has_rows_outside |= resident.aim(key, probe, handle, loads)
+                }
+                None => self.generations.aim(key, handle, is_for_write, loads),
+            }
+        }
+        loads.start();
+        if has_rows_outside {
+            for (key, handle, probe) in keys {
+                if let Some((resident, probe)) = self.resident(table_of(key)).zip(probe.as_ref()) {
+                    resident.aim_outside(key, probe, handle, loads);
+                }
+            }
+            loads.start();
         }
     }
 
@@ -259,10 +269,8 @@ impl RangeRows {
                 self.generations.begin_writes();
                 self.written = self.written.max(epoch);
             }
-            for (key, handle, _, probe) in &burst {
-                self.aim(key, probe, *handle, true, &mut loads);
-            }
-            loads.start();
+            let keys = burst.iter().map(|(key, handle, _, probe)| (*key, *handle, probe));
+            self.load(keys, true, &mut loads);
             // This needs nothing that is on its way from memory, so it comes first.
             for &(key, _, row, probe) in &burst {
                 let open = &mut self.generations.open;

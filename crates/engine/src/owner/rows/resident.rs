@@ -103,11 +103,19 @@ impl Resident {
         prefetch(&self.slots, usize::from(slot_of(key) - self.first_slot));
     }
 
-    /// Adds what finding a key will need.
+    /// Adds what finding a key will need. Says whether [`Resident::aim_outside`] should follow.
     #[inline(always)]
-    pub fn aim(&self, key: &[u8], probe: &Probe, handle: RowHandle, loads: &mut Loads) {
+    pub fn aim(&self, key: &[u8], probe: &Probe, handle: RowHandle, loads: &mut Loads) -> bool {
+        let Form::Hashed(rows) = &self.slot(slot_of(key)).0 else { return false };
+        rows.aim(probe, handle.place(), loads);
+        rows.has_many_outside()
+    }
+
+    /// Adds the key's row, if that is too large for its place.
+    #[inline]
+    pub fn aim_outside(&self, key: &[u8], probe: &Probe, handle: RowHandle, loads: &mut Loads) {
         if let Form::Hashed(rows) = &self.slot(slot_of(key)).0 {
-            rows.aim(probe, handle.place(), loads);
+            rows.aim_outside(probe, handle.place(), loads);
         }
     }
 

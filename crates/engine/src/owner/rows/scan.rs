@@ -24,7 +24,7 @@ use super::{Fetch, Fetched, RangeRows};
 use crate::owner::rounds::run_on;
 
 type Copied = (Box<[u8]>, Option<Box<[u8]>>);
-type Run<'a> = Box<dyn Iterator<Item = Row<'a>> + 'a>;
+pub(super) type Run<'a> = Box<dyn Iterator<Item = Row<'a>> + 'a>;
 
 /// Whom a scan is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +80,11 @@ impl RangeRows {
             let enough = (asker == Asker::Round).then(|| run_on(&mut scan, &self.application));
             (scan, enough.flatten())
         }));
+        for (scan, _) in &scans {
+            if self.resident(table_of(&scan.start)).is_none() {
+                self.generations.open.prepare_for(scan);
+            }
+        }
         let mut newest = None;
         let mut pages = Vec::new();
         for (index, (scan, enough)) in indexes.into_iter().zip(&scans) {

@@ -25,9 +25,9 @@ impl SortKey {
         self.tail.len()
     }
 
-    /// What it takes in a tree whose nodes are half full.
-    pub fn bytes(&self) -> usize {
-        2 * (size_of::<SortKey>() + size_of::<u32>()) + self.tail.len()
+    /// What a key takes in a tree whose nodes are half full.
+    pub fn bytes_in_tree(key: &[u8]) -> usize {
+        2 * (size_of::<SortKey>() + size_of::<u32>()) + key.len().saturating_sub(HEAD_BYTES)
     }
 }
 

@@ -126,11 +126,6 @@ impl WriteLog {
         take_row(&mut bytes).expect("a write begins there")
     }
 
-    /// Checks the blocks that are spilled.
-    pub fn check(&self) {
-        self.blocks.iter().for_each(|(_, block)| block.read(|_| ()));
-    }
-
     /// How many writes it holds.
     pub fn writes(&self) -> usize {
         self.tails.iter().map(|tail| tail.writes).sum()

@@ -10,19 +10,14 @@
 //! All places have one size, the *stride*. It is chosen whenever the table is rebuilt, so that most
 //! rows fit. Probing is linear, and a deletion moves later records back, so it leaves no trace.
 
-use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use ledgerline_protocol::saved::{put_row, row_bytes, take_row};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::prefetch::{BURST_KEYS, Loads};
+use super::probe::{OUTSIDE, Probe, WORD_BYTES, hash_seed};
 
 const VACANT: u8 = 0;
-const OUTSIDE: u8 = u8::MAX;
-/// A record's first word is compared at once.
-const WORD_BYTES: usize = size_of::<u64>();
 /// Small rows are mostly numbers, which take more bytes as they grow. So they get room for that.
 const LEAST_INLINE_STRIDE: usize = 16;
 const STRIDE_STEP: usize = 4;
@@ -44,59 +39,6 @@ pub(super) struct HashedRows {
     /// The table is rebuilt once `outside` is longer. That also drops what was overwritten there.
     most_outside_bytes: u32,
     outside: Vec<u8>,
-}
-
-/// A key, ready to be looked up.
-#[derive(Clone, Copy)]
-pub(super) struct Probe<'a> {
-    key: &'a [u8],
-    /// The first word of its record, with zeros after the key.
-    head: u64,
-    hash: u64,
-}
-
-/// A seed for hashing keys. It differs from process to process, so that nobody can choose keys that
-/// collide. It may decide where a row is in memory, and never a size or anything that is sent.
-pub(crate) fn hash_seed() -> u64 {
-    static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
-    *SEED
-}
-
-impl<'a> Probe<'a> {
-    #[inline(always)]
-    pub fn new(key: &'a [u8], seed: u64) -> Probe<'a> {
-        let fold = |left: u64, right: u64| {
-            let product = u128::from(left) * u128::from(right);
-            product as u64 ^ (product >> 64) as u64
-        };
-        let head = first_word(key) << 8 | (key.len() + 1).min(OUTSIDE as usize - 1) as u64;
-        let hash = match key.len() < WORD_BYTES {
-            true => fold(fold(head ^ seed, 0x9e37_79b9_7f4a_7c15), 0xd6e8_feb8_6659_fd93),
-            false => xxh3_64_with_seed(key, seed),
-        };
-        Probe { key, head, hash }
-    }
-
-    /// The first four bytes of its record, if that is outside.
-    #[inline(always)]
-    fn tag(&self) -> u32 {
-        self.hash as u32 | u32::from(OUTSIDE)
-    }
-}
-
-/// The first eight bytes, with zeros for those that are missing.
-#[inline(always)]
-fn first_word(bytes: &[u8]) -> u64 {
-    if let Some(word) = bytes.first_chunk() {
-        return u64::from_le_bytes(*word);
-    }
-    let length = bytes.len();
-    if let (Some(low), Some(high)) = (bytes.first_chunk(), bytes.last_chunk()) {
-        let [low, high] = [low, high].map(|half| u64::from(u32::from_le_bytes(*half)));
-        return low | high << (8 * (length - 4));
-    }
-    let byte = |at: usize| u64::from(bytes[at]) << (8 * at);
-    if length == 0 { 0 } else { byte(0) | byte(length / 2) | byte(length - 1) }
 }
 
 #[inline(always)]

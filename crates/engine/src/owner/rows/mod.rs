@@ -25,12 +25,12 @@ mod generation;
 mod generations;
 mod handle;
 mod hashed_rows;
-mod in_order;
 mod index;
 mod key_filter;
 mod moves;
 mod ordered_rows;
 mod prefetch;
+mod probe;
 mod range;
 mod resident;
 mod room;
@@ -51,11 +51,11 @@ use self::fetch::Purpose;
 pub use self::fetch::{Fetch, Fetched};
 use self::generation::Generation;
 pub use self::handle::RowHandle;
-pub(crate) use self::hashed_rows::hash_seed;
 pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
 pub use self::moves::SlotCopies;
 pub use self::prefetch::prefetch;
+pub(crate) use self::probe::hash_seed;
 pub use self::range::{Cold, RangeRows};
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, most_resident_row_bytes,

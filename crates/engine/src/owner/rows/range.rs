@@ -15,8 +15,8 @@ use super::cold::ColdRows;
 use super::generation::Generation;
 use super::generations::Generations;
 use super::handle::{RowHandle, Seen};
-use super::hashed_rows::{Probe, hash_seed};
 use super::prefetch::{BURST_KEYS, Loads};
+use super::probe::{Probe, hash_seed};
 use super::resident::{Resident, ResidentTable};
 use crate::{Fetch, Fetched, Setup, SlotRows};
 

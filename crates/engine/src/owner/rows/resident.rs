@@ -10,8 +10,8 @@ use ledgerline_protocol::saved::Row;
 use ledgerline_protocol::{Epoch, Scan};
 
 use super::handle::RowHandle;
-use super::hashed_rows::Probe;
 use super::prefetch::{Loads, prefetch};
+use super::probe::Probe;
 use super::slot_rows::{Form, SlotRows};
 
 /// A slot that is not ordered is copied whole when it grows, and an epoch waits for that.

@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of, table_of};
 use ledgerline_protocol::Scan;
+use ledgerline_protocol::saved::Row;
 
-use super::generation::CellId;
-use super::sort_key::SortKey;
+use super::{CellId, Generation, Order, State, cell_mut};
+use crate::owner::rows::scan::{Run, in_order_of, merge};
+use crate::owner::rows::sort_key::SortKey;
 
 /// A table's slots share so many lists. A range seldom has more slots.
 const LISTS: usize = 256;
@@ -21,8 +23,8 @@ const MOST_SCANS_OF_A_LIST: u32 = 32;
 #[derive(Default)]
 pub(super) struct InOrder {
     /// Deletes are apart, so that a scan can find its last row without passing them all.
-    pub rows: BTreeMap<SortKey, CellId>,
-    pub deletes: BTreeMap<SortKey, CellId>,
+    rows: BTreeMap<SortKey, CellId>,
+    deletes: BTreeMap<SortKey, CellId>,
     /// By table, and then by slot.
     lists: Vec<Vec<List>>,
     /// The memory that it takes once no cell waits.
@@ -52,10 +54,74 @@ fn may_reach(scan: &Scan) -> impl Fn(u64) -> bool {
     move |head| heads.contains(&head)
 }
 
+impl Generation {
+    /// Lets scans find a cell that has just been given a row, or deleted.
+    pub(super) fn keep_in_order(&mut self, id: CellId, had_row: bool) {
+        let cell = cell_mut(&mut self.cells, id);
+        let (key, has_row) =
+            (self.keys.get(cell.key, cell.key_bytes.into()), cell.state == State::Present);
+        match cell.order {
+            Order::Nowhere => {
+                cell.order = Order::Waiting;
+                let overflowed = self.ordered.add(key, id);
+                self.sort_in(overflowed);
+            }
+            Order::Sorted if has_row != had_row => self.ordered.change_trees(key, has_row),
+            Order::Waiting | Order::Sorted => {}
+        }
+    }
+
+    #[inline]
+    fn sort_in(&mut self, cells: Vec<CellId>) {
+        for id in cells {
+            let cell = cell_mut(&mut self.cells, id);
+            cell.order = Order::Sorted;
+            let key = self.keys.get(cell.key, cell.key_bytes.into());
+            self.ordered.sort_in(key, id, cell.state == State::Present);
+        }
+    }
+
+    /// Sorts the cells that a scan may meet.
+    pub fn prepare_for(&mut self, scan: &Scan) {
+        let waiting = self.ordered.take_waiting(scan);
+        self.sort_in(waiting);
+    }
+
+    /// The writes within a scan's bounds, in its order.
+    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
+        let waiting =
+            self.ordered.waiting(scan).filter(|_| !planted!("a-scan-misses-unsorted-writes"));
+        let waiting = waiting.map(|cell| self.write_in(self.cell(cell)));
+        let bounds = &scan.start[..]..&scan.end[..];
+        let mut waiting = Vec::from_iter(waiting.filter(|(key, _)| bounds.contains(key)));
+        waiting.sort_unstable_by_key(|&(key, _)| key);
+        let runs: [Run; 3] = [
+            Box::new(self.within(&self.ordered.rows, scan)),
+            Box::new(self.within(&self.ordered.deletes, scan)),
+            Box::new(in_order_of(scan, waiting.into_iter())),
+        ];
+        merge(runs.into_iter(), scan.is_descending)
+    }
+
+    /// The same without the deletes, for a scan that it has been [prepared for](Self::prepare_for).
+    pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
+        self.within(&self.ordered.rows, scan)
+    }
+
+    fn within<'a>(
+        &'a self,
+        cells: &'a BTreeMap<SortKey, CellId>,
+        scan: &'a Scan,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let cells = cells.range(SortKey::new(&scan.start)..SortKey::new(&scan.end));
+        in_order_of(scan, cells).map(|(_, &cell)| self.write_in(self.cell(cell)))
+    }
+}
+
 impl InOrder {
     /// Adds a cell. Returns those of its list that must now be [sorted](InOrder::sort_in), if any.
     #[inline]
-    pub fn add(&mut self, key: &[u8], cell: CellId) -> Vec<CellId> {
+    fn add(&mut self, key: &[u8], cell: CellId) -> Vec<CellId> {
         self.bytes += SortKey::bytes_in_tree(key);
         let table = usize::from(table_of(key).0);
         if self.lists.get(table).is_none_or(Vec::is_empty) {
@@ -68,7 +134,7 @@ impl InOrder {
     }
 
     /// Gives up the waiting cells that a scan may meet. They must then be [sorted](InOrder::sort_in).
-    pub fn take_waiting(&mut self, scan: &Scan) -> Vec<CellId> {
+    fn take_waiting(&mut self, scan: &Scan) -> Vec<CellId> {
         let lists = self.lists.get_mut(usize::from(table_of(&scan.start).0));
         let list = lists.and_then(|it| it.get_mut(usize::from(slot_of(&scan.start)) % LISTS));
         let Some(list) = list else { return Vec::new() };
@@ -81,7 +147,7 @@ impl InOrder {
     }
 
     /// The waiting cells that a scan may meet, and some others.
-    pub fn waiting(&self, scan: &Scan) -> impl Iterator<Item = CellId> {
+    fn waiting(&self, scan: &Scan) -> impl Iterator<Item = CellId> {
         let lists = self.lists.get(usize::from(table_of(&scan.start).0));
         let list = lists.and_then(|it| it.get(usize::from(slot_of(&scan.start)) % LISTS));
         let (cells, may_reach) = (list.into_iter().flat_map(|list| &list.cells), may_reach(scan));
@@ -89,12 +155,12 @@ impl InOrder {
     }
 
     /// Puts a cell that has waited into its tree.
-    pub fn sort_in(&mut self, key: &[u8], cell: CellId, has_row: bool) {
+    fn sort_in(&mut self, key: &[u8], cell: CellId, has_row: bool) {
         if has_row { &mut self.rows } else { &mut self.deletes }.insert(SortKey::new(key), cell);
     }
 
     /// Moves a sorted cell to the other tree, as it gets a row or loses it.
-    pub fn change_trees(&mut self, key: &[u8], gets_row: bool) {
+    fn change_trees(&mut self, key: &[u8], gets_row: bool) {
         let InOrder { rows, deletes, .. } = self;
         let (to, from) = if gets_row { (rows, deletes) } else { (deletes, rows) };
         to.extend(from.remove_entry(&SortKey::new(key)));

@@ -9,19 +9,18 @@
 //!
 //! A row that is both in the log and in a written cell has its last value in the cell.
 
-use std::collections::BTreeMap;
+mod in_order;
+mod writes;
 
-use ledgerline_api::erased::{TableId, table_of};
-use ledgerline_protocol::saved::{Row, TableChanges, put_row, row_bytes};
-use ledgerline_protocol::{Epoch, Scan};
+use ledgerline_api::erased::TableId;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::saved::Row;
 
+use self::in_order::InOrder;
 use super::arena::{Arena, ArenaAddress};
-use super::in_order::InOrder;
 use super::index::{Index, RowId};
 use super::prefetch::Loads;
-use super::scan::{Run, in_order_of, merge};
-use super::sort_key::SortKey;
-use super::write_log::{LARGEST_BLOCK_BYTES, Position, WriteLog};
+use super::write_log::{Position, WriteLog};
 use crate::Spill;
 
 /// What a row takes in the index.
@@ -328,142 +327,6 @@ impl Generation {
     #[inline(always)]
     pub fn add_to_sum(&mut self, table: TableId, hash: u64) {
         self.log.add_to_sum(table, hash);
-    }
-
-    /// Lets scans find a cell that has just been given a row, or deleted.
-    fn keep_in_order(&mut self, id: CellId, had_row: bool) {
-        let cell = cell_mut(&mut self.cells, id);
-        let (key, has_row) =
-            (self.keys.get(cell.key, cell.key_bytes.into()), cell.state == State::Present);
-        match cell.order {
-            Order::Nowhere => {
-                cell.order = Order::Waiting;
-                let overflowed = self.ordered.add(key, id);
-                self.sort_in(overflowed);
-            }
-            Order::Sorted if has_row != had_row => self.ordered.change_trees(key, has_row),
-            Order::Waiting | Order::Sorted => {}
-        }
-    }
-
-    #[inline]
-    fn sort_in(&mut self, cells: Vec<CellId>) {
-        for id in cells {
-            let cell = cell_mut(&mut self.cells, id);
-            cell.order = Order::Sorted;
-            let key = self.keys.get(cell.key, cell.key_bytes.into());
-            self.ordered.sort_in(key, id, cell.state == State::Present);
-        }
-    }
-
-    /// Sorts the cells that a scan may meet.
-    pub fn prepare_for(&mut self, scan: &Scan) {
-        let waiting = self.ordered.take_waiting(scan);
-        self.sort_in(waiting);
-    }
-
-    /// The writes within a scan's bounds, in its order.
-    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
-        let waiting =
-            self.ordered.waiting(scan).filter(|_| !planted!("a-scan-misses-unsorted-writes"));
-        let waiting = waiting.map(|cell| self.write_in(self.cell(cell)));
-        let bounds = &scan.start[..]..&scan.end[..];
-        let mut waiting = Vec::from_iter(waiting.filter(|(key, _)| bounds.contains(key)));
-        waiting.sort_unstable_by_key(|&(key, _)| key);
-        let runs: [Run; 3] = [
-            Box::new(self.within(&self.ordered.rows, scan)),
-            Box::new(self.within(&self.ordered.deletes, scan)),
-            Box::new(in_order_of(scan, waiting.into_iter())),
-        ];
-        merge(runs.into_iter(), scan.is_descending)
-    }
-
-    /// The same without the deletes, for a scan that it has been [prepared for](Self::prepare_for).
-    pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Row<'a>> {
-        self.within(&self.ordered.rows, scan)
-    }
-
-    fn within<'a>(
-        &'a self,
-        cells: &'a BTreeMap<SortKey, CellId>,
-        scan: &'a Scan,
-    ) -> impl Iterator<Item = Row<'a>> {
-        let cells = cells.range(SortKey::new(&scan.start)..SortKey::new(&scan.end));
-        in_order_of(scan, cells).map(|(_, &cell)| self.write_in(self.cell(cell)))
-    }
-
-    /// Moves a table's writes from their cells to the log, where later ones will follow them.
-    pub fn log_writes(&mut self, table: TableId) {
-        let (mut key, mut row) = (Vec::new(), Vec::new());
-        for id in 0..self.cell_count as CellId {
-            let cell = self.cell(id);
-            if cell.written && table_of(self.key(cell)) == table {
-                let write = self.write_in(cell);
-                write.0.clone_into(&mut key);
-                let row = write.1.map(|bytes| bytes.clone_into(&mut row)).map(|()| &row[..]);
-                self.log_resident_write((&key, row));
-                cell_mut(&mut self.cells, id).written = false;
-            }
-        }
-    }
-
-    /// Gives a cell to each of a table's rows that is in the log, with its last value there. The
-    /// writes stay in the log, for their checkpoint.
-    pub fn index_log(&mut self, table: TableId, is_ordered: bool, hash: impl Fn(&[u8]) -> u64) {
-        let log = std::mem::take(&mut self.log);
-        for (key, row) in log.iter(|it| it == table) {
-            let hash = hash(key);
-            let found = self.index.find(hash, |id| self.is_of_key(id, &log, key)).map(Found::of);
-            let cell = self.make_cell(found, hash, key);
-            self.restate(cell, row, is_ordered);
-        }
-        self.log = log;
-    }
-
-    /// The writes to some tables, of which a key's last counts.
-    pub fn changes(
-        &self,
-        is_wanted: impl Fn(TableId) -> bool + Copy,
-    ) -> impl Iterator<Item = Row<'_>> + Clone {
-        let cells = self.writes_in_cells().filter(move |(key, _)| is_wanted(table_of(key)));
-        self.log.iter(is_wanted).chain(cells)
-    }
-
-    fn writes_in_cells(&self) -> impl Iterator<Item = Row<'_>> + Clone {
-        let is_left_out =
-            |cell: &Cell| planted!("checkpoints-leave-out-deletes") && cell.state != State::Present;
-        let cells = self.cells.iter().flatten();
-        cells.filter(move |cell| cell.written && !is_left_out(cell)).map(|cell| self.write_in(cell))
-    }
-
-    /// It gets no more writes.
-    pub fn seal(&mut self) {
-        self.log.seal();
-    }
-
-    /// A sealed generation's writes, by table. Those in cells are copied.
-    pub fn saved(&self) -> Vec<TableChanges> {
-        let mut tables = self.log.tables();
-        let mut blocks = vec![Vec::new(); tables.len()];
-        let end_block = |table: &mut TableChanges, block: Vec<u8>| match self.has_spilled() {
-            _ if block.is_empty() => {}
-            true => table.blocks.push(self.overflow.spill.keep(block)),
-            false => table.blocks.push(block.into()),
-        };
-        for (key, row) in self.writes_in_cells() {
-            let number = usize::from(table_of(key).0);
-            let (table, block) = (&mut tables[number], &mut blocks[number]);
-            if block.len() + row_bytes(key, row) > LARGEST_BLOCK_BYTES {
-                end_block(table, std::mem::replace(block, Vec::with_capacity(LARGEST_BLOCK_BYTES)));
-            }
-            put_row(block, key, row);
-            table.writes += 1;
-        }
-        tables.iter_mut().zip(blocks).for_each(|(table, block)| end_block(table, block));
-        self.keys.check();
-        self.rows.check();
-        tables.retain(|table| table.writes > 0 || table.write_sum != 0);
-        tables
     }
 
     #[inline]

@@ -155,6 +155,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
 - [resident-tables](resident-tables.md): tables that fit in memory change in place, and threads share the owner's work.
+- [rows-in-memory](rows-in-memory.md): handles as hints, resident rows inline, prefetches back to back, and ordered tables in memory.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.
 - [inserted-tables](inserted-tables.md): saved filters, files that are written once, and what still grows with age.

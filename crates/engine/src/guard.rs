@@ -90,6 +90,14 @@ pub trait Guard {
         false
     }
 
+    /// Any call that is being made has got as far as an [attempt](Attempt::round) of this round would.
+    fn show_round(&self, _: u32) {}
+
+    /// The calls that get [`Ruling::Hold`], at least from some round on.
+    fn held_calls(&self) -> Vec<CallId> {
+        Vec::new()
+    }
+
     /// The call that got [`Ruling::Run`] has returned. Says whether anything may come of it. If
     /// not, the job is given up, as for [`Ruling::Hold`].
     #[must_use]

@@ -59,6 +59,21 @@ fn every_feature_equals_the_serial_run_also_when_the_scheduler_changes() {
     assert_reached(&coverage, 20, &["layouts changed", "rounds", "later slices"]);
 }
 
+#[test]
+fn a_lone_node_looks_rows_up_where_they_are() {
+    let coverage = run_on_hub((0..240).map(|seed| {
+        let mut scenario = Scenario::with_shape(seed, 1, 1);
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 4 {
+            0 => scenario.with_scopes(),
+            1 => scenario.with_scopes().with_expiry().with_outputs(),
+            2 => scenario.with_indexes(),
+            _ => scenario.with_indexes().with_expiry().with_timers(),
+        }
+    }));
+    assert_reached(&coverage, 20, &["rounds", "later slices", "resident tables evicted"]);
+}
+
 /// The seed picks the replica and its fate, so a quarter of the runs lose one of the hub's.
 #[test]
 fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Step};
 
-use super::Product;
 use super::cells::LateReturn;
 use super::facts::Facts;
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
@@ -14,8 +13,10 @@ use super::parts::Fork;
 use super::runner::SpareFrames;
 use super::shared::{self, Applied, Parcels, Run};
 use super::turnstile::Turnstile;
+use super::{Product, calls};
 use crate::Stop;
 use crate::context::Urgency;
+use crate::owner::rows::LentRange;
 use crate::shard::Shard;
 
 #[derive(Default)]
@@ -25,7 +26,11 @@ pub(super) struct Host {
     turnstile: Turnstile,
     tickets: u64,
     spares: SpareFrames,
+    /// A run whose round has ended, and that waits to be lent the ranges.
+    pub answered: Option<Answered>,
 }
+
+type Answered = (Box<Run>, Vec<(usize, Bytes)>);
 
 struct Duty {
     facts: Facts,
@@ -90,9 +95,10 @@ impl Host {
         if let Some((run, shards)) = duty.paused.take() {
             let first_ranges = shards.iter().map(|it| usize::from(it.0) * each);
             let answers = Vec::from_iter(first_ranges.flat_map(|it| it..it + each).zip(supplies));
-            shard.context.spawn_guarded(epoch, Urgency::Serial, move |setup, guard| {
-                Ok(run.resume(&answers, setup, guard)?.into())
-            });
+            match calls::are_made(layout, &duty.facts) {
+                true => self.answered = Some((run, answers)),
+                false => resume((run, answers), Vec::new(), shard),
+            }
             return Ok(());
         }
         duty.has_begun = true;
@@ -179,4 +185,13 @@ impl Host {
         mail.news.insert(epoch);
         Ok(())
     }
+}
+
+/// Has a run go on after a round.
+pub(super) fn resume((run, answers): Answered, ranges: Vec<LentRange>, shard: &mut Shard) {
+    shard.context.spawn_guarded(run.epoch(), Urgency::Serial, move |setup, guard| {
+        let product = run.resume((&answers, &ranges), setup, guard)?;
+        Ok(if ranges.is_empty() { product } else { Product::WithRanges(ranges, product.into()) }
+            .into())
+    });
 }

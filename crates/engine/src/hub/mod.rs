@@ -14,6 +14,7 @@
 //! [`lane`], [`owner`] and [`host`] are the three roles as the engine's thread plays them. They handle
 //! only names and buffers. All work on keys, rows and events is done in jobs.
 
+mod calls;
 mod cells;
 mod chunk;
 mod facts;
@@ -28,6 +29,7 @@ mod owner;
 mod parts;
 mod private;
 mod runner;
+mod scoped;
 mod scopes;
 mod shared;
 mod slice;
@@ -47,6 +49,7 @@ use self::owner::Owner;
 use self::runner::SpareFrames;
 use crate::context::Context;
 use crate::jobs::Work;
+use crate::owner::rows::LentRange;
 use crate::sequencer::declare::Declared;
 use crate::shard::Shard;
 use crate::{Fetched, Stop};
@@ -85,6 +88,8 @@ pub(crate) enum Product {
     /// It has had its turn, and the next run's is the job's [sequel](crate::Finished::take_sequel).
     Applied(shared::Applied, Option<Box<shared::Run>>),
     Finished(shared::Parcels),
+    /// The ranges that the hub was lent for its look-ups, and what it has come to.
+    WithRanges(Vec<LentRange>, Box<Product>),
 }
 
 impl Product {
@@ -102,6 +107,7 @@ impl Product {
                 let fork = fork.clone();
                 Some((fork.epoch, Box::new(|setup, guard| Ok(fork.help(setup, guard)?.into()))))
             }
+            Product::WithRanges(_, product) => product.take_sequel(),
             _ => None,
         }
     }
@@ -176,6 +182,10 @@ impl Roles {
             }
             Product::Ranges(ranges) => owner.handle_back(ranges, mail, shard)?,
             Product::Nothing => {}
+            Product::WithRanges(ranges, product) => {
+                owner.take_all_back(ranges, shard);
+                return self.handle_product(epoch, *product, shard);
+            }
             Product::Forked(fork) => Host::handle_forked(fork, shard),
             Product::Paused(run, parcels) => host.send(epoch, parcels, Some(run), mail, shard)?,
             Product::Applied(applied, _) => Host::handle_applied(epoch, applied, shard),
@@ -250,7 +260,20 @@ impl Roles {
 
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        self.owner.step(&mut self.mail, shard)
+        if shard.rows.make_room(&mut shard.context) {
+            return Ok(true);
+        }
+        if shard.rows.wants_all_home(&shard.context) {
+            return Ok(false);
+        }
+        if self.host.answered.is_none() {
+            return self.owner.step(&mut self.mail, shard);
+        }
+        let lent = self
+            .owner
+            .lend_all(shard)
+            .and_then(|ranges| Some((self.host.answered.take()?, ranges)));
+        Ok(lent.map(|(answered, ranges)| host::resume(answered, ranges, shard)).is_some())
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.

@@ -25,6 +25,8 @@ pub(super) struct Owner {
     pub settled: Epoch,
     epochs: BTreeMap<Epoch, Owed>,
     pub scans: Scans,
+    /// Whether the hub has the rows of all ranges, for its [calls](super::calls).
+    is_lent_to_hub: bool,
 }
 
 /// What stays of a range while it is in a job.
@@ -66,7 +68,14 @@ impl Owner {
             Home { id, lender, inbox: Vec::new(), settled }
         });
         let (epochs, scans) = (BTreeMap::new(), Scans::default());
-        Owner { ranges: ranges.collect(), admitted: settled, settled, epochs, scans }
+        Owner {
+            ranges: ranges.collect(),
+            admitted: settled,
+            settled,
+            epochs,
+            scans,
+            is_lent_to_hub: false,
+        }
     }
 
     /// Takes each lane's keys for the next epoch, and their scans.
@@ -135,10 +144,7 @@ impl Owner {
 
     /// Sets the ranges to work that can, and says whether there was anything to do.
     pub fn step(&mut self, mail: &mut Mail, shard: &mut Shard) -> Result<bool, Stop> {
-        if shard.rows.make_room(&mut shard.context) {
-            return Ok(true);
-        }
-        if shard.rows.wants_all_home(&shard.context) {
+        if self.is_lent_to_hub {
             return Ok(false);
         }
         while self.admit(shard) {}
@@ -172,6 +178,18 @@ impl Owner {
             spawn(group, shard);
         }
         Ok(true)
+    }
+
+    /// The rows of all ranges, once those are all at home.
+    pub fn lend_all(&mut self, Shard { rows, .. }: &mut Shard) -> Option<Vec<LentRange>> {
+        self.is_lent_to_hub = self.ranges.iter().all(|home| home.lender.is_some());
+        let take = |home: &Home| rows.take(home.id).expect("its lender is at home");
+        self.is_lent_to_hub.then(|| self.ranges.iter().map(take).collect())
+    }
+
+    pub fn take_all_back(&mut self, ranges: Vec<LentRange>, shard: &mut Shard) {
+        ranges.into_iter().for_each(|range| shard.put_back(range));
+        self.is_lent_to_hub = false;
     }
 
     /// Gives the ranges the next epoch's keys, and says whether it could.

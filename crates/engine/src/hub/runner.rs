@@ -11,9 +11,10 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::{LaneId, Scan};
 
+use super::calls;
 use super::facts::Facts;
-use super::look_ups::LookedUp;
-use crate::frames::{self, Round, Watch};
+use super::scoped::Scopes;
+use crate::frames::{self, Watch};
 use crate::guard::{Guard, Origin, Unfinished};
 use crate::transaction::{Key, Transaction, put_read_outcome};
 use crate::{Setup, search};
@@ -240,26 +241,15 @@ impl Runner {
     }
 
     /// Runs transactions until `until` of them have run, they have produced more than `room_bytes`, or one
-    /// misses a row in its scopes. Then it scouts the later ones for what they will miss.
-    ///
-    /// Those with scopes need what has been looked up, and the number of the round.
+    /// misses a row in its scopes.
     pub fn run(
         &mut self,
         (until, room_bytes): (usize, usize),
-        scopes: Option<(&LookedUp, u32)>,
+        scopes: Option<&Scopes>,
         setup: &Setup,
         guard: &dyn Guard,
     ) -> Result<Progress, Unfinished> {
-        let (looked_up, limits) = (scopes.map(|(looked_up, _)| looked_up), &setup.layout.limits);
-        let rows_at_hand = &|packed: &[u8]| {
-            looked_up.map(|rows| rows.copy_for(packed, &setup.application)).unwrap_or_default()
-        };
-        let plain = Watch::new(guard, self.facts.epoch, self.facts.calendar);
-        let watch = |is_scout| {
-            scopes.map_or(plain, |(_, number)| {
-                plain.in_round(Round { number, is_scout, rows_at_hand })
-            })
-        };
+        let watch = Watch::new(guard, self.facts.epoch, self.facts.calendar);
         let mut progress = Progress::Done;
         while progress == Progress::Done && self.ran() < until {
             let reads = self.read_ends.len();
@@ -267,24 +257,29 @@ impl Runner {
             if self.produced_bytes() > room_bytes {
                 return Ok(Progress::Full);
             } else if next_read == self.frame().applied() {
-                progress = self.read(looked_up, setup)?;
+                progress = match scopes {
+                    Some(scopes) => scopes.with_look_ups(|rows, _| self.read(Some(rows), setup))?,
+                    None => self.read(None, setup)?,
+                };
                 continue;
             }
             let (events, room_bytes) =
                 (next_read.min(until - reads), room_bytes - self.read_outcomes.len());
-            let look_ups = looked_up.map(|rows| rows as &dyn LookUps);
-            progress = self.frame_mut().apply(events, room_bytes, look_ups, &watch(false));
-            if let Some(rows) = looked_up.filter(|_| progress == Progress::Missed) {
-                let reads =
-                    (reads..).take_while(|&read| self.place_of(read) < until).count() + reads;
-                let bounds = (until - reads, limits.slice_bytes);
-                progress =
-                    self.frame_mut().scout(bounds, rows, || rows.has_room(limits), &watch(true));
+            let Some(scopes) = scopes else {
+                progress = self.frame_mut().apply(events, room_bytes, None, &watch);
+                continue;
+            };
+            progress = scopes.apply(self.frame_mut(), (events, room_bytes));
+            if progress == Progress::Missed {
+                let reads = reads + (reads..).take_while(|&it| self.place_of(it) < until).count();
+                progress = scopes.scout(self.frame_mut(), until - reads);
             }
         }
-        match looked_up.filter(|_| progress == Progress::Missed) {
+        match scopes.filter(|it| progress == Progress::Missed && it.may_scout()) {
             Some(_) if self.defers_reads(setup) => {}
-            Some(rows) => self.scout_searches(rows, setup)?,
+            Some(scopes) => {
+                scopes.with_look_ups(|rows, goes_on| self.scout_searches(rows, goes_on))?
+            }
             None if progress == Progress::Held => return Err(Unfinished::Held),
             None => {}
         }
@@ -297,11 +292,14 @@ impl Runner {
     }
 
     /// Tries the searches that are still to come on the rows as they are now, for what they miss.
-    fn scout_searches(&mut self, rows: &LookedUp, setup: &Setup) -> Result<(), Malformed> {
+    fn scout_searches(
+        &mut self,
+        rows: &dyn LookUps,
+        goes_on: &dyn Fn() -> bool,
+    ) -> Result<(), Malformed> {
         let frame = self.frame.as_mut().expect("a runner has a frame");
         for read in self.reads[self.read_ends.len()..].iter_mut().filter(|read| read.may_miss) {
-            let Some(scan) = read.search.as_deref().filter(|_| rows.has_room(&setup.layout.limits))
-            else {
+            let Some(scan) = read.search.as_deref().filter(|_| goes_on()) else {
                 break;
             };
             rows.begin_event();
@@ -326,12 +324,18 @@ impl Runner {
     }
 
     /// Answers the next read, or defers it if it is large and others have taken the epoch's share.
-    fn read(&mut self, looked_up: Option<&LookedUp>, setup: &Setup) -> Result<Progress, Malformed> {
+    fn read(
+        &mut self,
+        looked_up: Option<&dyn LookUps>,
+        setup: &Setup,
+    ) -> Result<Progress, Malformed> {
         let most_bytes = if self.defers_reads(setup) {
             setup.layout.limits.small_read_bytes()
         } else {
             usize::MAX
         };
+        // Which rows are at hand then depends on the node's memory, and which reads are deferred must not.
+        let defers_several = most_bytes < usize::MAX && calls::are_made(&setup.layout, &self.facts);
         let (frame, out) = (self.frame.as_mut().expect("it has one"), &mut self.read_outcomes);
         let (read, start) = (&mut self.reads[self.read_ends.len()], out.len());
         let changed = Vec::from_iter(read.keys.iter().map(|key| changed_row(frame, key)));
@@ -343,6 +347,7 @@ impl Runner {
         let has_room =
             |slots: &&[Slot]| slots.iter().enumerate().map(bytes).sum::<usize>() <= most_bytes;
         let slots = read.slots.clone().map(|slots| &self.read_slots[slots]).filter(has_room);
+        let slots = slots.filter(|slots| !defers_several || slots.len() <= 1);
         match (slots, &read.search) {
             (None, _) => out.put_bytes(&[]),
             (Some(slots), None) => {

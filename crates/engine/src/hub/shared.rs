@@ -24,11 +24,13 @@ use super::facts::Facts;
 use super::look_ups::LookedUp;
 use super::parts::Fork;
 use super::runner::{Opened, Outcomes, Runner, SpareFrames};
+use super::scoped::Scopes;
 use super::slice::{Carried, Slice};
 use super::turnstile::Turnstile;
 use super::work::Work;
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
+use crate::owner::rows::LentRange;
 
 /// Only for judging how much work the lanes have sent.
 const USUAL_BYTES_PER_KEY: usize = 48;
@@ -130,7 +132,7 @@ impl Run {
             }
         }
         match (self.slice.runners.len(), self.slice.missing_count) {
-            (1, _) => self.go_on(setup, guard),
+            (1, _) => self.go_on(&[], setup, guard),
             (_, 0) => {
                 let (room_bytes, runners) =
                     (self.room_bytes(setup), std::mem::take(&mut self.slice.runners));
@@ -174,17 +176,18 @@ impl Run {
         layout.limits.slice_bytes.max(2 * layout.limits.small_row_bytes * self.slice.keys())
     }
 
-    /// Goes on after a round. There is an answer from each range that was asked.
+    /// Goes on after a round. There is an answer from each range that was asked, and if look-ups are
+    /// [calls](super::calls), the ranges themselves.
     pub(super) fn resume(
         mut self: Box<Run>,
-        answers: &[(usize, Bytes)],
+        (answers, ranges): (&[(usize, Bytes)], &[LentRange]),
         setup: &Setup,
         guard: &dyn Guard,
     ) -> Result<Product, Unfinished> {
         self.rounds += 1;
         if self.looked_up.has_asked() {
             self.looked_up.learn(answers, setup)?;
-            return self.go_on(setup, guard);
+            return self.go_on(ranges, setup, guard);
         }
         let asked = std::mem::take(&mut self.asked);
         for (range, answer) in answers {
@@ -195,18 +198,26 @@ impl Run {
             }
             self.asked_bytes += answer.len();
         }
-        self.go_on(setup, guard)
+        self.go_on(ranges, setup, guard)
     }
 
-    fn go_on(mut self: Box<Run>, setup: &Setup, guard: &dyn Guard) -> Result<Product, Unfinished> {
+    fn go_on(
+        mut self: Box<Run>,
+        ranges: &[LentRange],
+        setup: &Setup,
+        guard: &dyn Guard,
+    ) -> Result<Product, Unfinished> {
         let limits = &setup.layout.limits;
         let room_bytes = self.room_bytes(setup);
         let mut progress = Progress::Done;
         while progress == Progress::Done
             && let Some(until) = self.runnable(setup)?
         {
-            let scopes = self.facts.may_have_scopes().then_some((&self.looked_up, self.rounds));
-            progress = self.slice.runners[0].run((until, room_bytes), scopes, setup, guard)?;
+            let scopes = self.facts.may_have_scopes().then(|| {
+                Scopes::new((&self.looked_up, ranges), (&self.facts, self.rounds), setup, guard)
+            });
+            progress =
+                self.slice.runners[0].run((until, room_bytes), scopes.as_ref(), setup, guard)?;
         }
         let (ran, first) = (self.slice.runners[0].ran(), self.slice.first);
         if first + ran == self.work.len() {

@@ -286,6 +286,18 @@ impl Guard for Post<'_> {
         is_free
     }
 
+    fn show_round(&self, round: u32) {
+        if self.slot.steps.load(Relaxed) % 2 == 1 {
+            self.slot.glimpse[Glimpse::ROUND].store(round.into(), Relaxed);
+            self.mark.inspect(|mark| mark.set(self.slot.glimpse(), self.sentry.cases));
+        }
+    }
+
+    fn held_calls(&self) -> Vec<CallId> {
+        let held = self.sentry.rulings.iter().filter(|(_, ruling)| **ruling == Ruling::Hold);
+        held.map(|(&call, _)| call).collect()
+    }
+
     fn leave(&self) -> bool {
         let steps = self.slot.steps.load(Relaxed);
         self.slot.steps.store(steps + 1, Release);

@@ -27,6 +27,9 @@ pub(super) const WORDS: usize = FIELDS + SHOWN_BYTES / 8;
 pub(super) struct Glimpse(pub [u64; WORDS]);
 
 impl Glimpse {
+    /// The word that has the round of a call that applies an event.
+    pub const ROUND: usize = 2;
+
     pub fn of(call: &Call) -> Glimpse {
         let mut words = [0; WORDS];
         Glimpse::write(call, |index, word| words[index] = word);
@@ -77,7 +80,7 @@ impl Glimpse {
 
     /// The round of its [attempt](ledgerline_engine::Attempt), if the event is being applied.
     pub fn round(self) -> u64 {
-        self.0[2]
+        self.0[Glimpse::ROUND]
     }
 
     pub fn origin(self) -> (Partition, i64) {

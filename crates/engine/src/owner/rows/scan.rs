@@ -13,7 +13,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
+use ledgerline_api::erased::{LedgerTime, Span, TableSchema, table_of};
 use ledgerline_protocol::codec::Put;
 use ledgerline_protocol::saved::Row;
 use ledgerline_protocol::{Epoch, Scan};
@@ -108,6 +108,29 @@ impl RangeRows {
             pages.push(None);
         }
         pages
+    }
+
+    /// Gives `each` a span's keys and rows, without deadlines, if its table is resident. Says whether it is.
+    pub fn scan_resident(
+        &self,
+        span: &Span,
+        now: LedgerTime,
+        mut each: impl FnMut(&[u8], &[u8]),
+    ) -> bool {
+        let Some(resident) = self.resident(table_of(&span.start)) else { return false };
+        let table = &self.application.tables()[usize::from(table_of(&span.start).0)];
+        let Span { start, end, is_descending, mut most_rows } = span.clone();
+        resident.scan(
+            &Scan { start, end, is_descending, most_rows, most_bytes: usize::MAX },
+            |key, stored| {
+                if let Some(row) = table.live_row(stored, now).filter(|_| most_rows > 0) {
+                    each(key, row);
+                    most_rows -= 1;
+                }
+                most_rows > 0
+            },
+        );
+        true
     }
 
     /// Copies the writes that any of these pages can reach from the generation that still changes.

@@ -221,6 +221,4 @@ pub(crate) enum Urgency {
     TakesTurns,
     /// The hub's turn may be waiting for it.
     Serial,
-    /// An epoch's round trip waits for it, and the older that epoch, the more wait for that.
-    OldestFirst,
 }

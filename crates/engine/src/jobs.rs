@@ -89,11 +89,7 @@ impl Job {
 
     /// Of the jobs that are neither urgent nor large, one of a lower rank should run first.
     pub fn rank(&self) -> u64 {
-        match self.urgency {
-            Urgency::Serial => 0,
-            Urgency::OldestFirst => self.epoch.0,
-            _ => u64::MAX,
-        }
+        if self.urgency == Urgency::Serial { 0 } else { self.epoch.0 }
     }
 
     /// Whether it works on an oversized batch, and takes tens of MiB. Every lane may have such a job

@@ -143,11 +143,15 @@ pub(super) struct LateReturn<Part> {
     pub scans: Part,
 }
 
-impl LateReturn<Vec<u8>> {
+impl<Part: AsRef<[u8]>> LateReturn<Part> {
     pub fn is_empty(&self) -> bool {
-        [&self.by_cell, &self.by_key, &self.asked, &self.scans].iter().all(|part| part.is_empty())
+        [&self.by_cell, &self.by_key, &self.asked, &self.scans]
+            .iter()
+            .all(|part| part.as_ref().is_empty())
     }
+}
 
+impl LateReturn<Vec<u8>> {
     /// The part that is nearly always the only one stays where it is, so the lengths come last.
     pub fn into_piece(self) -> Vec<u8> {
         let mut piece = self.by_cell;

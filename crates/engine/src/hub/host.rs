@@ -134,7 +134,7 @@ impl Host {
 
     /// A run's thread has gone on with the next, so another finishes this one.
     pub fn handle_applied(epoch: Epoch, applied: Applied, shard: &mut Shard) {
-        shard.context.spawn(epoch, Urgency::OldestFirst, move |setup| {
+        shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
             Ok(Product::Finished(applied.finish(setup)).into())
         });
     }

@@ -46,10 +46,7 @@ impl Passage {
         let (epoch, lane, batch) = (batch.header.epoch, batch.header.lane, Arc::new(batch));
         let cuts = chunk::cut(&batch, context.layout());
         let chunks = cuts.iter().map(|_| None).collect();
-        let urgency = match context.setup.urgency_for(batch.declaring_bytes() / cuts.len()) {
-            Urgency::RunsBeside => Urgency::OldestFirst,
-            other => other,
-        };
+        let urgency = context.setup.urgency_for(batch.declaring_bytes() / cuts.len());
         for (index, cut) in cuts.into_iter().enumerate() {
             let batch = batch.clone();
             context.spawn_guarded(epoch, urgency, move |setup, guard| {
@@ -165,7 +162,7 @@ impl Passage {
             }
             let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.facts.keys);
             let spares = spares.clone();
-            context.spawn_guarded(self.epoch, Urgency::OldestFirst, move |setup, guard| {
+            context.spawn_guarded(self.epoch, Urgency::RunsBeside, move |setup, guard| {
                 let ran = private::run(
                     (setup, &spares, guard),
                     (facts, lane, room_bytes),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::{Epoch, LaneId, Name, RangeId, Scan, Step};
 
+use super::cells::LateReturn;
 use super::facts::Facts;
 use super::lender::{Delivery, Lender, Made, SCANS_PER_RANGE};
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, deal, name};
@@ -16,6 +17,9 @@ use crate::owner::rows::{Asker, LentRange};
 use crate::owner::scans::Scans;
 use crate::shard::Shard;
 use crate::{Fetched, Stop};
+
+/// What a range answers if it is asked for nothing: no rows, and no pages.
+const NO_ANSWER: &[u8] = &[0];
 
 pub(super) struct Owner {
     ranges: Vec<Home>,
@@ -135,8 +139,16 @@ impl Owner {
             // The hub adds an empty piece if it asks for rows.
             let is_last = pieces.pop_if(|last| last.is_empty()).is_none();
             (pieces.len() == self.ranges.len()).then_some(()).ok_or(MISSHAPEN)?;
-            for (home, piece) in self.ranges.iter_mut().zip(pieces) {
-                home.inbox.push(Delivery::Late(epoch, Some(piece), is_last));
+            let all = || pieces.iter().map(|piece| LateReturn::read(piece).map(|it| it.is_empty()));
+            // A round wakes only the ranges that it concerns. The first also waits for the epoch before.
+            let may_skip =
+                !is_last && owed.slice > 1 && all().any(|is_empty| is_empty == Ok(false));
+            let homes = self.ranges.iter_mut().zip(&mut owed.supplies);
+            for ((home, supply), (piece, is_empty)) in homes.zip(pieces.iter().zip(all())) {
+                match may_skip && is_empty? {
+                    true => *supply = Some(Bytes::from_static(NO_ANSWER)),
+                    false => home.inbox.push(Delivery::Late(epoch, Some(piece.clone()), is_last)),
+                }
             }
         }
         Ok(())
@@ -268,7 +280,7 @@ fn make_way<'a>(pieces: impl Iterator<Item = &'a Bytes>, Shard { rows, context, 
 fn spawn(mut group: Vec<Travelling>, shard: &mut Shard) {
     // No range can settle beyond this epoch's end before the job is back.
     let epoch = group.iter().map(|range| range.lender.settled.next()).min();
-    shard.context.spawn(epoch.expect("a job has a range"), Urgency::OldestFirst, move |_| {
+    shard.context.spawn(epoch.expect("a job has a range"), Urgency::RunsBeside, move |_| {
         work(&mut group)?;
         Ok(Product::Ranges(group).into())
     });

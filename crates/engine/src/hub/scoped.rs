@@ -63,7 +63,7 @@ impl<'a> Scopes<'a> {
         }
         let calls = self.calls(None);
         work(&calls, &|| {
-            self.looked_up.has_room(limits) && calls.copied_bytes.get() <= limits.slice_bytes
+            self.looked_up.has_room(limits) && calls.copied_bytes.get() <= limits.looked_up_bytes()
         })
     }
 

@@ -25,6 +25,7 @@ mod loans;
 mod look_ups;
 mod mail;
 mod marks;
+mod opened;
 mod owner;
 mod parts;
 mod private;

@@ -13,7 +13,8 @@ use ledgerline_protocol::{Epoch, LaneId};
 
 use super::Product;
 use super::cells::Mention;
-use super::runner::{Opened, Runner};
+use super::opened::Opened;
+use super::runner::Runner;
 use super::shared::Run;
 use super::work::{CellNumbers, Work};
 use crate::Setup;

@@ -12,7 +12,8 @@ use super::cells::{Cell, Lent, Mention, NO_SUCH_CELL, Row};
 use super::chunk::Chunk;
 use super::facts::Facts;
 use super::mail::Pieces;
-use super::runner::{Opened, Outcomes, Runner, SpareFrames};
+use super::opened::Opened;
+use super::runner::{Outcomes, Runner, SpareFrames};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 

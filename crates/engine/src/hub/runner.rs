@@ -4,83 +4,22 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use ledgerline_api::erased::{
-    EventHead, Frame, LookUps, PackedKeys, Progress, Slot, Span, StreamId, TableId, table_of,
-};
-use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
+use ledgerline_api::erased::{Frame, LookUps, Progress, Slot, Span, TableId, table_of};
+use ledgerline_protocol::Scan;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{LaneId, Scan};
 
 use super::calls;
 use super::facts::Facts;
+use super::opened::Opened;
 use super::scoped::Scopes;
 use crate::frames::{self, Watch};
-use crate::guard::{Guard, Origin, Unfinished};
-use crate::transaction::{Key, Transaction, put_read_outcome};
+use crate::guard::{Guard, Unfinished};
+use crate::transaction::put_read_outcome;
 use crate::{Setup, search};
 
 /// No more frames than this are kept for their memory.
 const MOST_SPARE_FRAMES: usize = 8;
-
-/// A transaction that has been read as far as its keys.
-#[derive(Clone, Copy)]
-pub(super) enum Opened<'a> {
-    Event(EventHead, &'a [u8]),
-    /// An event whose keys its lane had no room for.
-    Undeclared(StreamId, &'a [u8]),
-    /// Its keys, and the scan of a search.
-    Read(&'a [u8]),
-    DeferredRead,
-}
-
-impl<'a> Opened<'a> {
-    #[inline(always)]
-    pub fn read(lane: LaneId, reader: &mut Reader<'a>) -> Result<Opened<'a>, Malformed> {
-        match Transaction::read(reader)? {
-            Transaction::Event(stream, parcel) => {
-                let mut parcel = Reader(parcel);
-                let origin = Origin::read(stream, &mut parcel)?;
-                Ok(Opened::Event(frames::head(lane, origin), parcel.0))
-            }
-            Transaction::Read(keys) => Ok(Opened::Read(keys)),
-            Transaction::DeferredRead => Ok(Opened::DeferredRead),
-            Transaction::Undeclared(stream, record) => Ok(Opened::Undeclared(stream, record)),
-        }
-    }
-
-    /// Gives `each` its keys, in their order.
-    #[inline(always)]
-    pub fn each_key(
-        self,
-        mut each: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        self.each_access(|key, _| each(key))
-    }
-
-    /// The same, each with whether it may be written.
-    #[inline(always)]
-    pub fn each_access(
-        self,
-        mut each: impl FnMut(&'a [u8], bool) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        match self {
-            Opened::Event(_, packed) => {
-                for (key, writes) in PackedKeys(packed) {
-                    if !is_stored_key(key) {
-                        return Err(Malformed("a key has no table and slot"));
-                    }
-                    each(key, writes)?;
-                }
-                Ok(())
-            }
-            Opened::Read(keys) => {
-                let mut keys = Reader(keys);
-                (0..keys.count()?).try_for_each(|_| each(Key::read(&mut keys)?.bytes, false))
-            }
-            Opened::Undeclared(..) | Opened::DeferredRead => Ok(()),
-        }
-    }
-}
 
 /// Frames that are done with, and whose memory is warm.
 #[derive(Clone, Default)]

@@ -8,7 +8,7 @@ use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{LaneId, range_of_slot};
 
 use super::cells::{Cell, NO_SUCH_CELL};
-use super::runner::Opened;
+use super::opened::Opened;
 use crate::schemas::undeclared::ReceivedSchemas;
 
 /// All transactions that the hub has been passed in an epoch, in their serial order.

@@ -15,7 +15,8 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 use super::cells::{Cell, LateReturn, NO_SUCH_CELL, Row};
 use super::facts::Facts;
-use super::runner::{Cursor, Opened, Outcomes, Runner};
+use super::opened::Opened;
+use super::runner::{Cursor, Outcomes, Runner};
 use super::work::{CellNumbers, Work};
 use crate::Setup;
 

@@ -55,8 +55,8 @@ is *withheld* if the window may write it through a scope, or if its epoch has a 
   the answer's bytes would depend on timing, and replicas would disagree. So an epoch with look-ups has a serial round trip, as with the planner.
 - *Not built:* **a scope that is private by the rule above** could run in its lane, as its owner's rows cannot change meanwhile. The hub could keep what
   it has learnt of a scope while all its writers stay at the hub. A parent's loan could carry its last few rows.
-- *Not built:* **a look-up on the running shard could be a call,** and no message. If the row is cold, the frame would wait. That is not a miss, so what it asks of other
-  shards would not depend on this replica's memory.
+- **On a ledger of one node a look-up is a call,** and no message, unless the row is cold. With several nodes that is *not built*: what the hub asks of
+  others must not depend on its own memory.
 - **A page** is cut by its owner once the epoch before it has settled.
 
 ## Whatever is unusual goes to the hub

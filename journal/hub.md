@@ -19,3 +19,86 @@ declared on one thread, and only two epochs could be lent at once.
 | What if rows are too large? | The owner withholds them, and the hub asks by key once the epoch before has settled. | The same round serves scopes, later slices, undeclared events, and rows of an epoch that ran in slices. So there is one slow path. |
 | Where are marks? | Each epoch has a small table for a moment, and the earlier epochs' hashes are read past it. | See below. |
 | How many threads does a light load wake? | A job takes ranges until they have 2,048 rows to work on. Under 512, the engine's thread does it. | No payload depends on that. |
+| Which queued job runs first? | The hub's turn, and then the oldest epoch's. | At first answers came last, as nothing waits for them. On starved cores they then waited 5.4 s, until the window was full. |
+| How many ranges? | 16 with one or two shards, and 4 a shard up to 16 shards. | They add pieces, and no messages. Not timed against other numbers. |
+| How wide is the window? | 10 epochs, as `lent_epochs` in the layout. Epochs begin so that about 4 are in use. | A wider one sends a few more events to the hub, but leaves its largest group as it is. Not timed against other numbers. |
+
+## Measurements
+
+The machine had 32 cores and a load of 40 to 570 from builds, so **no rate measured there means anything,** and each figure is one run.
+The one rate is from an idle 32-core VM whose host took a fifth of its time. It was measured before the marks, the parts, the window
+and the order of jobs below were changed.
+
+| embedded, native topics, 40 million wallets, verified, at `935c503b` | events/s | CPU an event | idle |
+| --- | --- | --- | --- |
+| planner | 1,590,000 | 8.4 µs | |
+| hub | 1,840,000 | 9.2 µs | 30% |
+
+**That misses the target of 5,000,000/s at 3.5 µs by far.** Jobs took 66% of the CPU. Reading and storing rows were 18%, and the engine's thread 2%.
+From the profile, applying took about 1 µs for each of the hub's events, which were over half of all. That alone would explain the rate.
+
+`stages --hub --events 16000` runs the engine on one thread, with every row coming from the state store. The best tenth of its epochs, in ns an event:
+
+| | declare | lane | hub, all three steps | owner, mostly filling fetched rows | answer | engine's thread |
+| --- | --- | --- | --- | --- | --- | --- |
+| first version | 738 | 432 | 410 | 2,588 | 358 | 85 |
+| with the new marks, and one pass over a chunk | 712 | 364 | 414 | 2,079 | 95 | 85 |
+
+The answers' gain is not the scheduler's.
+
+### Marks
+
+The design guessed 10 to 15 ns a key for a table of the window's keys. It took about 120, as a range's table is never in the cache of the core that
+gets the range. Now an epoch builds a table of its own keys in fresh memory, and reads the earlier epochs' hashes past a bit filter. Marking fell
+from about 1,840 samples of that profile to about 430.
+
+### Parts
+
+About 55% of Tallyway's events go to the hub, but the largest group has [38%](tracks.md). So a run that must wait for its turn is cut into up to four parts,
+which should raise the serial limit by up to 1.45 times. It also keeps what the planner's four executors did for slow rules. **The gain is not measured.**
+A replica decides alone, so parts must not show in any payload. Returns go in the order of cells, and a run whose parts lack a row or outgrow
+their room is loaded again as one.
+
+### Look-ups as calls
+
+On a ledger of one node, the hub is lent all ranges once its epoch is the oldest, and a row in memory is no miss. TPC-C on 4 warehouses, for 5 s on busy
+cores, unverified:
+
+| | offered | finished a second | rounds |
+| --- | --- | --- | --- |
+| planner | 6,000 | 2,590 | 417 |
+| hub, by rounds | 6,000; 8,000 | 3,771; 3,400 | 942; 954 |
+| hub, by calls | 15,000 | 9,600 | 215 |
+
+The last run had a load of 75, and the others 130 to 140, so the rounds say more than the rates. A quarter of what remains is finding rows in ordered tables.
+
+### Faults
+
+`simulate-cluster 0..6 --waits`, with and without `--hub`, has an exact clock. In ms:
+
+| fault | planner: p50, p99, longest | hub |
+| --- | --- | --- |
+| none | 13.1, 19, 20 | 12.9, 19, 21 |
+| a zone is cut off | 13.6, 163, 411 | 13.0, 20, 147 |
+| a zone crashes | 13.7, 62, 299 | 13.1, 29, 183 |
+| a last replica pauses | 15.3, 260, 369 | 14.4, 260, 380 |
+| nodes lose a log server | 16.5, 35, 58 | 16.0, 35, 47 |
+| a node loses the log | 13.3, 83, 399 | 13.2, 78, 378 |
+
+## What the simulator found
+
+- A read at the hub showed a row as it was before an event wrote it through a scope. The frame knows only the slots that events name.
+- With tiny limits, reads and searches that were going to be deferred still took their rounds, and their retries then choked the ledger.
+- A round woke all 16 ranges, so it nearly always waited for a late job.
+- An epoch closed while rows that it had withheld were still being fetched.
+
+## What is missing
+
+- **Timing** on quiet machines, on all of `bench`'s loads, the statements example and TPC-C. Only that can say whether the planner goes.
+- **The hub's work is in memory whole.** The planner spills a batch's packed events beyond their share. Here only the bound on declared keys limits them.
+- **Scopes are all shared,** and a table's written scope withholds all its named rows. So such an epoch has a serial round trip, and one thread.
+- **No relays.** Every lane sends every shard its keys, so messages grow with the square of the shards.
+- **Ranges have no home thread.** A row is read on one core and stored on another, and misses the cache twice. Waking the same thread for a range is the first thing to try.
+- **A checkpoint costs one round trip,** which matters when early checkpoints come several times a second.
+- To delete the planner, remove `planner`, `executor`, `groups.rs`, `threads.rs`, `scheduler.rs`, `sequencer/dispatch.rs`, the relays, and the files of `owner` but for
+  `rows`, `scans.rs` and `rounds::run_on`.

@@ -61,6 +61,12 @@ impl Limits {
         by_rows.max(rows * self.small_row_bytes) + self.slice_bytes / 4 / lenders
     }
 
+    /// The hub or an owner keeps an epoch's rows for the window only if they take no more than this. They are
+    /// those of so many `keys`, in one of so many `ranges`.
+    pub fn kept_bytes(&self, keys: usize, ranges: usize) -> usize {
+        (self.slice_bytes / 4 / ranges).max(4 * self.small_row_bytes * keys)
+    }
+
     /// The most that one executor forwards to another. Further rows go through their owners.
     pub fn forward_bytes(&self) -> usize {
         self.slice_bytes / 4

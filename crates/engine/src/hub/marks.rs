@@ -77,6 +77,8 @@ pub(super) struct Marked {
     /// The rows that were read for the cells, and those that lanes have returned.
     pub rows: Vec<u8>,
     pub are_early_rows_stored: bool,
+    /// Whether those are too large to keep once the epoch has settled. It is known with the early returns.
+    pub is_large: bool,
     /// The hash and the cell of each key that it may write.
     written: Vec<(u32, Cell)>,
     /// The cells that are scopes.

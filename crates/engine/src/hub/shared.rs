@@ -126,7 +126,7 @@ impl Run {
     ) -> Result<Product, Unfinished> {
         let kept = self.turn.as_ref().expect("its turn has come").kept();
         self.slice.carry(&kept)?;
-        // The rest are of epochs that ran in several slices, which have returned them.
+        // The rest are of epochs that were too large to keep, and have returned them.
         for Carried { slot, .. } in std::mem::take(&mut self.slice.carried) {
             if !planted!("a-row-of-a-sliced-epoch-is-absent") {
                 self.slice.note_missing(slot);
@@ -327,7 +327,7 @@ impl Run {
     fn end_turn(self: Box<Run>, setup: &Setup) -> Product {
         let Run { facts, work, slice, turn, .. } = *self;
         let slice = Arc::new(slice);
-        let kept = slice.has_all_cells().then(|| slice.clone());
+        let kept = slice.is_kept(setup).then(|| slice.clone());
         let window_start = facts.epoch.next().minus(setup.layout.lent_epochs.into());
         let (_needless, next) = turn.expect("it has had its turn").leave(kept, window_start);
         let applied = Applied { slice, lanes: work.lanes, _needless };

@@ -94,9 +94,12 @@ impl Slice {
         self.runners.iter().map(Runner::ran).sum()
     }
 
-    /// Whether it has the newest row of each of its epoch's shared and passed cells.
-    pub fn has_all_cells(&self) -> bool {
-        matches!(self.homes, Homes::Cells(..)) && self.missing_count == 0
+    /// Whether it has the newest row of each of its epoch's shared and passed cells, and is small enough to keep.
+    pub fn is_kept(&self, Setup { layout, .. }: &Setup) -> bool {
+        let produced_bytes: usize = self.runners.iter().map(Runner::produced_bytes).sum();
+        matches!(self.homes, Homes::Cells(..))
+            && self.missing_count == 0
+            && self.lent_bytes + produced_bytes <= layout.limits.kept_bytes(self.keys(), 1)
     }
 
     /// How many keys its transactions declare.

@@ -8,22 +8,25 @@
 //! Each step takes the epochs in order. What a step makes follows from the payloads alone, and not from
 //! how far the other steps have got.
 
+mod late;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{slot_of, table_of};
+use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, RangeId, Scan};
 
-use super::cells::{LateReturn, Mention, NO_SUCH_CELL, Source, Supplied};
+use self::late::Answer;
+use super::cells::{Mention, NO_SUCH_CELL, Source, Supplied};
 use super::facts::Facts;
 use super::loans::Reading;
 use super::mail::Pieces;
 use super::marks::{Marked, Marks, State};
 use crate::Setup;
-use crate::owner::rows::{Asker, RangeRows, RowHandle};
+use crate::owner::rows::{Asker, RangeRows};
 
 /// Only for judging how much work some bytes of keys or rows are.
 const USUAL_ITEM_BYTES: usize = 16;
@@ -73,23 +76,6 @@ pub(super) struct Lender {
     /// What the hub has asked for in the next epoch to settle.
     answering: Option<Answer>,
     pub made: Vec<(Epoch, Made)>,
-}
-
-struct Answer {
-    keys: Vec<(Bytes, RowHandle)>,
-    most_bytes: usize,
-    reading: Reading,
-    rows: Vec<u8>,
-    pages: Vec<OwedPage>,
-}
-
-/// The most that a scan's page may take, and that page once it is here.
-type OwedPage = (usize, Option<Vec<u8>>);
-
-impl Answer {
-    fn can_go_on(&self) -> bool {
-        !self.reading.is_cold && self.pages.iter().all(|(_, page)| page.is_some())
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -181,6 +167,7 @@ impl Lender {
         } else if self.lent < self.marked
             && may_lend(self.lent.next()) <= self.settled
             && !self.reading.is_cold
+            && self.has_room_to_lend()
         {
             Some(Task::Lend)
         } else if oldest <= self.marked && self.scans.contains_key(&oldest) {
@@ -195,6 +182,14 @@ impl Lender {
         } else {
             (!self.unmarked.is_empty()).then_some(Task::Mark)
         }
+    }
+
+    /// Whether the rows that are out leave room for more. Each has several copies on its way.
+    fn has_room_to_lend(&self) -> bool {
+        let Setup { layout, settings, .. } = &*self.setup;
+        let out = (self.settled.0..self.lent.0).map(|it| self.marks.of(Epoch(it + 1)).rows.len());
+        out.sum::<usize>()
+            <= settings.ahead_bytes / 4 / usize::from(layout.ranges() / layout.shards)
     }
 
     /// Takes steps until it must wait, or has lent rows that a lane waits for.
@@ -253,7 +248,7 @@ impl Lender {
 
     fn take_early(&mut self) -> Result<(), Malformed> {
         self.returned = self.returned.next();
-        let Marked { cells, rows, .. } = self.marks.of_mut(self.returned);
+        let Marked { cells, rows, is_large, .. } = self.marks.of_mut(self.returned);
         for piece in self.early.remove(&self.returned).expect("they have come") {
             let mut reader = Reader(&piece);
             while !reader.is_empty() {
@@ -266,6 +261,8 @@ impl Lender {
                 }
             }
         }
+        let layout = &self.setup.layout;
+        *is_large = rows.len() > layout.limits.kept_bytes(cells.len(), layout.ranges().into());
         Ok(())
     }
 
@@ -285,6 +282,7 @@ impl Lender {
                         && !planted!("a-passed-row-is-supplied-as-it-was-lent");
                     match writer.is_shared() || is_passed {
                         true => Source::Kept { epochs_ago, cell },
+                        false if earlier.is_large => Source::Withheld,
                         false => Source::Here(writer.row(&earlier.rows)),
                     }
                 }
@@ -305,94 +303,4 @@ impl Lender {
             self.made.extend(page.map(|page| (epoch, Made::Page(number, page))));
         }
     }
-
-    /// Stores what the oldest epoch has written so far. It has then settled, or the hub asks for rows.
-    fn take_late(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
-        let epoch = self.settled.next();
-        let (piece, is_last) = self.late.remove(&epoch).expect("it has come");
-        let marked = self.marks.of_mut(epoch);
-        let facts = marked.facts;
-        if let Some(piece) = piece {
-            let late = LateReturn::read(&piece)?;
-            marked.store(late.by_cell, rows)?;
-            let (mut reader, mut by_key) = (Reader(late.by_key), Vec::new());
-            while !reader.is_empty() {
-                let key = read_key(&mut reader, &self.slots)?;
-                by_key.push((key, RowHandle::default(), reader.optional()?));
-            }
-            rows.write(epoch, by_key.into_iter());
-            let (mut reader, mut keys) = (Reader(late.asked), Vec::new());
-            while !reader.is_empty() {
-                let key = piece.slice_ref(read_key(&mut reader, &self.slots)?);
-                keys.push((key, RowHandle::default()));
-            }
-            if !is_last {
-                let row_bytes = late.most_bytes / keys.len().max(1);
-                rows.find(epoch, keys.iter_mut().map(|(key, it)| (&key[..], it)), row_bytes);
-                let (most_bytes, reading) = (late.most_bytes, Reading::default());
-                let pages = self.start_scans(late.scans, facts, rows)?;
-                self.answering =
-                    Some(Answer { keys, most_bytes, reading, rows: Vec::new(), pages });
-            }
-        }
-        if is_last {
-            if facts.boundary.is_checkpoint() {
-                rows.save(epoch);
-            }
-            self.settled = epoch;
-        }
-        Ok(())
-    }
-
-    /// Starts the scans that the hub asks for. A page's last row may go over its share, and only the first
-    /// page may do so by more than that share.
-    fn start_scans(
-        &self,
-        asked: &[u8],
-        facts: Facts,
-        rows: &mut RangeRows,
-    ) -> Result<Vec<OwedPage>, Malformed> {
-        let (mut reader, mut scans, mut shares) = (Reader(asked), Vec::new(), Vec::new());
-        while !reader.is_empty() {
-            let scan = Scan::read(&mut reader)?;
-            if !(self.setup.can_scan(&scan) && self.slots.contains(&slot_of(&scan.start))) {
-                return Err(Malformed("a round has a scan that its range cannot answer"));
-            }
-            shares.push(if scans.is_empty() { usize::MAX } else { 2 * scan.most_bytes + 2 });
-            scans.push((usize::from(self.id.0) * SCANS_PER_RANGE + scans.len(), scan));
-        }
-        Ok(shares
-            .into_iter()
-            .zip(rows.scan((facts.epoch, facts.time), Asker::Round, scans))
-            .collect())
-    }
-
-    fn answer(&mut self, rows: &mut RangeRows) {
-        let Facts { epoch, time, .. } = self.marks.of(self.settled.next()).facts;
-        let Some(Answer { keys, most_bytes, reading, rows: out, .. }) = &mut self.answering else {
-            return;
-        };
-        let unread = keys[reading.next..].iter_mut().map(|(key, handle)| (&key[..], handle));
-        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes);
-        let read = rows.read((epoch, time), unread, room_bytes, |_, row| {
-            out.put_optional(row);
-            reading.next += 1;
-            reading.spent_bytes += row.map_or(0, <[u8]>::len);
-            reading.spent_bytes < *most_bytes
-        });
-        reading.is_cold = read.is_err();
-        if let Some(answer) = self.answering.take_if(|answer| !answer.reading.is_cold) {
-            let mut out = Vec::with_capacity(answer.rows.len() + 4);
-            out.put_bytes(&answer.rows);
-            for (most_bytes, page) in answer.pages {
-                out.put_optional(page.as_deref().filter(|page| page.len() <= most_bytes));
-            }
-            self.made.push((epoch, Made::Supply(out.into())));
-        }
-    }
-}
-
-fn read_key<'a>(reader: &mut Reader<'a>, slots: &Range<u16>) -> Result<&'a [u8], Malformed> {
-    let key = Some(reader.stored_key()?).filter(|key| slots.contains(&slot_of(key)));
-    key.ok_or(Malformed("a key has come to another range"))
 }

@@ -1,4 +1,4 @@
-//! Dropping expired rows as RocksDB compacts. In the cache they age like any others.
+//! Dropping expired rows as RocksDB compacts, or with their row file. In the cache they age like any others.
 //!
 //! The engine decides by itself which rows have expired, so it cannot tell whether they are gone.
 //! Here they count as expired only by the time of a complete checkpoint, which no replay goes behind.
@@ -37,7 +37,11 @@ impl Expiry {
 
     /// Whether a table's rows go when their time comes, as they expire or are timers.
     pub fn goes_by_time(&self, table: TableId) -> bool {
-        self.applies_to(table) || self.0.timer_tables.contains(&table)
+        self.applies_to(table) || self.holds_timers(table)
+    }
+
+    pub fn holds_timers(&self, table: TableId) -> bool {
+        self.0.timer_tables.contains(&table)
     }
 
     #[inline]
@@ -45,7 +49,7 @@ impl Expiry {
         self.applies_to(table) && self.time().has_expired(stored)
     }
 
-    fn time(&self) -> LedgerTime {
+    pub fn time(&self) -> LedgerTime {
         LedgerTime(self.0.time.load(Relaxed))
     }
 }

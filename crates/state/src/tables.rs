@@ -215,21 +215,23 @@ impl Tables {
         }
     }
 
-    /// Only compaction drops expired rows. A scan must seek in every sorted run, whatever the filter says.
-    pub fn is_scanned_or_expiring(&self, table: TableId) -> bool {
-        self.expiry.goes_by_time(table) || self.database.is_ordered(table)
+    /// A scan must seek in every sorted run whatever the filter says, and cannot read row files.
+    pub fn is_scanned(&self, table: TableId) -> bool {
+        self.expiry.holds_timers(table) || self.database.is_ordered(table)
     }
 
     fn may_stay_unmerged(&self, table: TableId) -> bool {
         self.filters.is_mostly_inserted(table)
-            && !self.is_scanned_or_expiring(table)
+            && !self.is_scanned(table)
             && !self.appended.of(table).was_wasteful()
     }
 
     /// Leaves a table that is mostly inserted into uncompacted, unless it is much read.
     pub fn weigh_compaction(&self, table: TableId) {
-        let is_late =
-            self.may_stay_unmerged(table) && !self.lateness[usize::from(table.0)].is_high();
+        // Only compaction drops the expired rows of sorted files.
+        let is_late = !self.expiry.applies_to(table)
+            && self.may_stay_unmerged(table)
+            && !self.lateness[usize::from(table.0)].is_high();
         if let Err(error) = self.database.compact_late(table, is_late) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }

@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_protocol::saved::{Row, row_bytes};
 
+use super::expired::span;
 use super::row_file::{self, Blocks, RowFile, place_of};
 use super::run::{Entry, Run};
 use super::{Amount, Part, SavedFile};
@@ -25,6 +26,7 @@ struct Piece<'a> {
     /// The keys that may have had a row before.
     known: Vec<&'a [u8]>,
     deletions: u64,
+    deadlines: Option<[LedgerTime; 2]>,
 }
 
 impl Piece<'_> {
@@ -52,10 +54,14 @@ impl Tables {
         }
         let (most_rows, most_bytes) = (self.file_rows() / 2, self.piece_bytes());
         let (mut adder, mut piece) = (self.filters.adder(table), Piece::default());
+        let expires = self.expiry.applies_to(table);
         for (key, row) in rows {
             let (hash, bytes) = (self.filters.blooms.hash(key), row_bytes(key, row) as u64);
             piece.entries.push(Entry::new(hash, piece.blocks.push((key, row))));
             piece.written.bytes += bytes;
+            if expires && let Some(deadline) = row.and_then(LedgerTime::deadline_of) {
+                piece.deadlines = span(piece.deadlines, Some([deadline; 2]));
+            }
             if row.is_some() {
                 piece.hashes.push(hash);
                 piece.unfiltered.push((key, bytes));
@@ -94,7 +100,7 @@ impl Tables {
         piece.blocks.clear();
         piece.entries.clear();
         piece.known.clear();
-        (piece.written, piece.wasted, piece.deletions) = Default::default();
+        (piece.written, piece.wasted, piece.deletions, piece.deadlines) = Default::default();
         Ok(())
     }
 
@@ -131,6 +137,8 @@ impl Tables {
         saved.bytes += piece.blocks.bytes();
         saved.written = saved.written.plus(piece.written);
         saved.wasted = saved.wasted.plus(piece.wasted);
+        saved.deadlines = span(saved.deadlines, piece.deadlines);
+        part.is_open = !self.spans_long(saved.deadlines);
         pile.edit_part(saved.number, |open| *open = part);
         Ok(())
     }

@@ -35,7 +35,9 @@ impl Tables {
     pub(super) fn fold_some(&self, table: TableId) -> Result<bool> {
         let pile = self.appended.of(table);
         let mut folding = pile.folding.lock();
-        let Folding { reached: folded, replacements: 0 } = &mut *folding else { return Ok(false) };
+        let Folding { reached: folded, replacements: 0, .. } = &mut *folding else {
+            return Ok(false);
+        };
         let Some(part) = pile.state().parts.first().cloned() else { return Ok(false) };
         let number = part.saved.number;
         let start =

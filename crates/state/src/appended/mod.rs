@@ -9,13 +9,15 @@
 //! begin to append whatever RocksDB holds of it. While it has a row file, all its changes are appended.
 //!
 //! Nothing is ever rewritten within row files. If the table changes its ways, or much of them is waste,
-//! they are *folded* into RocksDB, whose compactions free the space.
+//! they are *folded* into RocksDB, whose compactions free the space. A file whose rows have all
+//! [expired](expired) is dropped.
 //!
 //! The label lists the files and their lengths. A restart drops whatever else there is, which the
 //! restore then writes again. So a file is deleted only once the label no longer names it, and neither
 //! a number nor a place in a file is used twice.
 
 mod append;
+mod expired;
 mod fold;
 mod index;
 mod read;
@@ -31,7 +33,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{LedgerTime, TableId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +65,9 @@ struct SavedFile {
     written: Amount,
     /// About how much its rows have made useless, here or in older files.
     wasted: Amount,
+    /// The earliest and the latest of its rows' deadlines, if they have any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deadlines: Option<[LedgerTime; 2]>,
     /// How RocksDB's index of it is cut up, once there is one. Files get theirs oldest first.
     index_bits: Option<u32>,
     /// Slots that a restore has replaced since, and whose rows here do not count. None touch.
@@ -122,6 +127,8 @@ struct Folding {
     reached: (u32, u64),
     /// How many loads are replacing slots. Nothing is folded meanwhile.
     replacements: usize,
+    /// RocksDB's rows are not compacted for the sake of an expired file before this one.
+    next_purge: u32,
 }
 
 #[derive(Clone, Default)]

@@ -113,7 +113,7 @@ impl Tables {
         background::share(self.cores.div_ceil(2).min(state.parts.len()), &state.parts, |part| {
             let mut adder = self.filters.adder(table);
             self.pass_over(table, part, is_stopped, |_, (key, row)| {
-                if row.is_some() {
+                if row.is_some_and(|row| !self.expiry.may_drop(table, row)) {
                     adder.push(key, true);
                 }
             })?;

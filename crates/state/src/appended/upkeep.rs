@@ -90,7 +90,7 @@ impl Tables {
         };
         pile.rest_left.store(rest_left, SeqCst);
         let is_wanted = match IS_EAGER.load(SeqCst) {
-            true => !self.is_scanned_or_expiring(table) && rand::random_ratio(15, 16),
+            true => !self.is_scanned(table) && rand::random_ratio(15, 16),
             false => self.suits_appending(table) && !self.has_too_many_files(table),
         };
         pile.is_wanted.store(is_wanted, SeqCst);
@@ -125,14 +125,15 @@ impl Tables {
         Ok(())
     }
 
-    /// Indexes full files, folds those that are not wanted, and deletes those that are gone.
+    /// Indexes full files, drops or folds those that are not wanted, and deletes those that are gone.
     pub fn tend_row_files(&self, is_stopped: &AtomicBool) {
         let step = |table: TableId, pile: &Pile| {
             self.delete_old_files(table)?;
+            let has_dropped = self.drop_expired(table)?;
             let has_indexed = self.index_file(table)?;
             let has_folded = !pile.is_wanted.load(SeqCst) && self.fold_some(table)?;
             self.switch(table);
-            Ok::<_, StateStoreError>(has_indexed || has_folded)
+            Ok::<_, StateStoreError>(has_dropped || has_indexed || has_folded)
         };
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) && !is_stopped.load(SeqCst) {

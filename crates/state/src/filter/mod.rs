@@ -350,7 +350,7 @@ impl Filters {
         }
     }
 
-    /// Writes out each section that a start would have to add many keys to: an eighth of the log,
+    /// Writes out each section that a start would have to add many keys to: a fifth of the log,
     /// and over `least_bytes` of it.
     fn keep_built(&self, table: TableId, least_bytes: u64, is_stopped: &AtomicBool) {
         for section in (0..SECTIONS).take_while(|_| !is_stopped.load(Relaxed)) {
@@ -360,7 +360,7 @@ impl Filters {
             drop(saving);
             let Some(bloom) = bloom.filter(|_| extent.bytes > least_bytes) else { continue };
             let kept_bytes = Built::open(&path).map_or(0, |built| built.extent.bytes);
-            if extent.bytes.abs_diff(kept_bytes) > least_bytes.max(extent.bytes / 8)
+            if extent.bytes.abs_diff(kept_bytes) > least_bytes.max(extent.bytes / 5)
                 && let Err(error) =
                     background::at_low_priority(|| Built::write(&path, section, extent, &bloom))
             {

@@ -6,12 +6,13 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
-use ledgerline_api::erased::{TableId, slot_of};
+use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
 use ledgerline_checkpoints::Lineage;
 use ledgerline_engine::Fetch;
-use ledgerline_protocol::Epoch;
-use ledgerline_state::{StateStoreError, TableReport};
+use ledgerline_protocol::{Epoch, ShardId};
+use ledgerline_state::{Resources, StateStore, StateStoreError, TableReport};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -388,4 +389,81 @@ fn a_writer_appends_nothing_once_there_is_a_newer_one() {
     let outcome = rig.writer.append(TABLE, rows(&rows_of(0..100, 2)));
     assert!(matches!(outcome, Err(StateStoreError::Superseded)));
     rig.misses(&keys(0, 0..100));
+}
+
+/// A table whose rows expire. Each checkpoint is a tick of the ledger's time.
+struct Expiring {
+    rig: Rig,
+    now: u64,
+}
+
+impl Expiring {
+    fn open(folder: tempfile::TempDir, model: Model, now: u64) -> Expiring {
+        let (application, identity) =
+            (expiring_application(Duration::from_secs(1)), narrow_identity());
+        let resources = Resources { memory_bytes: MEMORY_BYTES, cores: 2 };
+        let store = StateStore::open(folder.path(), &identity, ShardId(0), &application, resources)
+            .unwrap();
+        store.load_filters();
+        let writer = store.writer();
+        Expiring { rig: Rig { store, writer, model, memory_bytes: MEMORY_BYTES, folder }, now }
+    }
+
+    fn reopen(self) -> Expiring {
+        let Rig { store, writer, model, folder, .. } = self.rig;
+        drop((store, writer));
+        Expiring::open(folder, model, self.now)
+    }
+
+    /// Stores these rows, each with its lifetime, and 5,000 new ones that live for ten ticks.
+    fn tick(&mut self, others: &[(u64, u64)]) {
+        self.now += 1;
+        let new = (self.now * 5000..(self.now + 1) * 5000).map(|number| (number, 10));
+        let row = |(number, lifetime): (u64, u64)| {
+            let row = [rand::random(), (self.now + lifetime).to_le_bytes()].concat();
+            (keys(0, number..number + 1).remove(0), Some(row))
+        };
+        let changes = new.chain(others.iter().copied()).map(row).collect();
+        look_for_absent_rows(&self.rig, 100_000);
+        self.rig.writer.expire(LedgerTime(self.now)).unwrap();
+        self.rig.write(&changes);
+    }
+
+    /// An expired row may or may not be gone.
+    fn check(&self) {
+        let keys = Vec::from_iter(self.rig.model.keys().step_by(7).cloned());
+        let is_live = |row: &&Vec<u8>| !LedgerTime(self.now).has_expired(row);
+        for (key, row) in keys.iter().zip(fetch(&self.rig.store, &keys)) {
+            assert_eq!(row.as_ref().filter(is_live), self.rig.model.get(key).filter(is_live));
+        }
+    }
+}
+
+#[test]
+fn expired_rows_go_with_their_row_files_and_are_never_sorted() {
+    let mut table = Expiring::open(tempfile::tempdir().unwrap(), Model::new(), 0);
+    for tick in 0..50 {
+        table.tick(&[]);
+        let report = self::table(&table.rig);
+        assert!(tick < 30 || (report.sorted_files == 0 && report.row_files < 14), "{report:?}");
+        if tick % 16 == 15 {
+            table.check();
+            table = table.reopen();
+            table.check();
+        }
+    }
+    assert!(row_files(table.rig.folder.path()).len() < 16);
+}
+
+#[test]
+fn a_row_that_expires_uncovers_no_older_one_that_would_have_lived_longer() {
+    let mut table = Expiring::open(tempfile::tempdir().unwrap(), Model::new(), 0);
+    let rows = |lifetime| Vec::from_iter((0..100).map(|number| (number, lifetime)));
+    table.tick(&rows(1000));
+    (0..15).for_each(|_| table.tick(&[]));
+    assert!(self::table(&table.rig).row_files > 0);
+    table.tick(&rows(5));
+    (0..20).for_each(|_| table.tick(&[]));
+    table.check();
+    table.reopen().check();
 }

@@ -56,6 +56,14 @@ pub fn application(name: &'static str) -> Application {
     builder.table(table("first")).table(table("second")).table(table("third")).build().unwrap()
 }
 
+/// The same tables, of which the first expires.
+pub fn expiring_application(lifetime: Duration) -> Application {
+    let table = |name| Table::<u64, Row>::new(name, &["id"]);
+    let builder = Application::builder("sample", 1).stream::<Nothing>("events", 1);
+    let builder = builder.table(table("first").expires_after(lifetime));
+    builder.table(table("second")).table(table("third")).build().unwrap()
+}
+
 /// An embedded ledger's identity, cut into `shards`.
 pub fn identity(shards: u16) -> Identity {
     let application = application("sample");

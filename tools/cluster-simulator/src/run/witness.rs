@@ -35,6 +35,7 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("no longer mostly inserted into", "tables that turned from inserts"),
     ("indexed a row file", "row files indexed"),
     ("folded a piece of a row file", "row files folded"),
+    ("dropping an expired row file", "row files expired"),
     ("saved filter is of no use", "saved filters refused"),
     ("scanning a table for its filter", "filters rebuilt by a scan"),
     ("beginning a state sync", "state syncs"),

@@ -46,11 +46,22 @@ The two figures are medians for epochs of 16,384 and of 4,000 events. Four tenth
 reason is that it waits for the page walk, which a virtual machine makes long. With bursts of 128, finding, reading and writing came to **680 to 700** in all. Runs before
 that had taken 860 to 1,200, and once 506 and 663, so only the table compares them. Until freed memory is reused, page faults add 150 to 250.
 
-Two wrong guesses:
+Wrong guesses:
 
 - **A byte of slack for every row** took rows of 20 bytes to 39 in memory, where they had taken 33, and a test's table no longer fitted. They take 30 now.
-- **The tightest stride is not the best.** Tallyway's limits begin with zeros and fitted 12 bytes. Each grew at its first payment, and went outside, so the busy rows
-  were the slow ones. In a real ledger those loads were a fifth of reading and of writing, and rebuilds took 80 ns an event. No stride under 16 holds rows now.
+- **The tightest stride is not the best.** Tallyway's limits begin with zeros. Each grew at its first payment, and went outside, so the busy rows were the slow
+  ones. In a real ledger those loads were a fifth of reading and of writing, and rebuilds took 80 ns an event.
+- **A least stride of 16** did not cure that, since Tallyway's keys take 8 bytes and not the 4 that the benchmark had. For the same reason they had missed the quick
+  path for short keys. Now the first few rows that grow bring on a rebuild with a wider stride, and keys under 16 bytes are hashed and compared as two words.
+
+The figures above are for keys of 4 bytes. With 8, and one table whose rows grow, those last two changes together gave this, in three pairs of runs:
+
+| all, in turns | first 6 million events | second | third |
+| --- | --- | --- | --- |
+| before | 1,408; 1,416; 1,351 | 801; 866; 885 | 723; 752; 834 |
+| **after** | **822; 903; 959** | **665; 701; 759** | **703; 768; 729** |
+
+They were not profiled in a real ledger. Before them, the rows' functions took about 900 ns an event there: embedded on the hub, with 10 million wallets, at 300,000/s on four busy cores.
 
 ## One log
 
@@ -81,4 +92,5 @@ That has no scans. A scan reads its slot's list, of at most 8,192 entries, and a
 
 ## Images
 
-LZ4 was half of an image's CPU. So a block is stored plain unless that saves a third, and while it does not, one block in 32 tries.
+LZ4 was half of an image's CPU. So a block is stored plain unless that saves a third, and while it does not, one block in 32 tries. That gains nothing for Tallyway's
+generated tables, whose equal balances do compress, and it was not timed on any other.

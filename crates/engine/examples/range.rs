@@ -25,6 +25,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const RANGES: u16 = 16;
 const SLOTS_PER_RANGE: u16 = SLOTS / RANGES;
 const RESIDENT_TABLES: u8 = 3;
+/// What each table's rows are written with. Resident ones begin with 10, so the first table's grow.
+const ROW_BYTES: [usize; 4] = [13, 10, 10, 20];
 /// So many epochs are read before the first is written.
 const WINDOW: usize = 4;
 const EVENTS_PER_CHECKPOINT: usize = 6_000_000;
@@ -66,9 +68,7 @@ fn stored_key(table: u8, own: &[u8]) -> Vec<u8> {
 }
 
 fn account_key(table: u8, id: u64) -> Vec<u8> {
-    let mut own = Vec::new();
-    own.put_number(id);
-    stored_key(table, &own)
+    stored_key(table, &(id.wrapping_mul(0x9e37_79b9_7f4a_7c15) << 8 | 7).to_le_bytes())
 }
 
 fn new_ranges(rows: u64, ordered: &str) -> Vec<RangeRows> {
@@ -104,7 +104,7 @@ fn new_ranges(rows: u64, ordered: &str) -> Vec<RangeRows> {
             let mut keys =
                 Vec::from_iter(ids[usize::from(slot)].iter().map(|&id| account_key(0, id)));
             keys.sort();
-            let rows = keys.iter().map(|key| (&key[KEY_PREFIX_BYTES..], &[1; 8][..]));
+            let rows = keys.iter().map(|key| (&key[KEY_PREFIX_BYTES..], &[1; 10][..]));
             SlotRows::of(rows, is_ordered, slot.into())
         };
         for table in (0..RESIDENT_TABLES).map(TableId) {
@@ -182,7 +182,7 @@ fn main() {
             let columns = if window.len() == WINDOW { window.pop_front() } else { None };
             for (range, column) in ranges.iter_mut().zip(columns.iter().flatten()) {
                 let row = [epoch.0 as u8; 20];
-                let row = |key: &[u8]| &row[..if key[0] < RESIDENT_TABLES { 8 } else { 20 }];
+                let row = |key: &[u8]| &row[..ROW_BYTES[usize::from(key[0])]];
                 let writes = keys(&column.bytes, &column.ends).zip(&column.handles);
                 let writes = writes.map(|(key, &handle)| (key, handle, Some(row(key))));
                 timed(&mut write, || range.write(epoch, writes));

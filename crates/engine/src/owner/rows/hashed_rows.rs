@@ -52,7 +52,15 @@ impl HashedRows {
         rows: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
         stagger: usize,
     ) -> HashedRows {
-        let mut table = HashedRows::shaped_for(rows.clone(), stagger);
+        HashedRows::built(rows, stagger, false)
+    }
+
+    fn built<'a>(
+        rows: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+        stagger: usize,
+        have_grown: bool,
+    ) -> HashedRows {
+        let mut table = HashedRows::shaped_for(rows.clone(), stagger, have_grown);
         let seed = hash_seed();
         for (key, row) in rows {
             let probe = Probe::new(key, seed);
@@ -66,10 +74,13 @@ impl HashedRows {
         table
     }
 
-    /// An empty table with the stride at which these rows cost least.
+    /// An empty table with the stride at which these rows cost least. Rows that `have_grown` out of their
+    /// places are the busy ones, and others will follow them. So the first few bring on a rebuild, in
+    /// which they weigh more.
     fn shaped_for<'a>(
         rows: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         stagger: usize,
+        have_grown: bool,
     ) -> HashedRows {
         // For each stride, the rows that fit no smaller one, and their size.
         let mut classes = [(0, 0); LARGEST_STRIDE / STRIDE_STEP + 2];
@@ -94,11 +105,13 @@ impl HashedRows {
                 < count / 2;
         let strides = (LEAST_INLINE_STRIDE..=LARGEST_STRIDE).step_by(STRIDE_STEP);
         let strides = strides.chain(are_large.then_some(WORD_BYTES));
-        let cost = |&stride: &usize| places * stride + outside(stride, OUTSIDE_PENALTY_BYTES);
+        let penalty_bytes = OUTSIDE_PENALTY_BYTES * if have_grown { 6 } else { 1 };
+        let cost = |&stride: &usize| places * stride + outside(stride, penalty_bytes);
         let stride = strides.min_by_key(cost).expect("there are strides");
         let outside_bytes = outside(stride, 0);
-        let most_outside_bytes =
-            outside_bytes + (outside_bytes + places * stride) / (4 + stagger % 5);
+        let parts = 4 + stagger % 5;
+        let room_bytes = outside_bytes + places * stride / if have_grown { 1 } else { 4 };
+        let most_outside_bytes = outside_bytes + room_bytes / parts;
         HashedRows {
             records: vec![VACANT; places * stride].into(),
             places: u32::try_from(places).expect("a table leaves long before a slot is full"),
@@ -136,7 +149,7 @@ impl HashedRows {
     pub fn set_all(&mut self, rows: &[(&[u8], Option<&[u8]>)], stagger: usize) {
         if self.rows == 0 {
             let present = rows.iter().filter_map(|&(key, row)| Some((key, row?)));
-            *self = HashedRows::shaped_for(present, stagger);
+            *self = HashedRows::shaped_for(present, stagger, false);
         }
         let (seed, mut loads) = (hash_seed(), Loads::new());
         for burst in rows.chunks(BURST_KEYS) {
@@ -216,7 +229,10 @@ impl HashedRows {
                 return true;
             }
         } else if word == probe.head {
-            return record.get(1..=key.len()) == Some(key);
+            // The first word and the last are all of a short key.
+            let own = &record[1..=key.len()];
+            return own.last_chunk::<WORD_BYTES>() == key.last_chunk()
+                && (key.len() < 2 * WORD_BYTES || own == key);
         }
         word as u32 == probe.tag() && self.key_and_row(record).0 == key
     }
@@ -288,7 +304,8 @@ impl HashedRows {
 
     fn tidy(&mut self, stagger: usize) {
         if self.outside.len() > self.most_outside_bytes as usize {
-            *self = HashedRows::of(self.iter(), stagger);
+            let are_few_outside = self.outside.len() < self.records.len() / 8;
+            *self = HashedRows::built(self.iter(), stagger, are_few_outside);
         }
     }
 

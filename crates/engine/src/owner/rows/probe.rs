@@ -1,4 +1,4 @@
-//! Hashing a key for a [resident table's slot](super::hashed_rows). Most keys fit into one word.
+//! Hashing a key for a [resident table's slot](super::hashed_rows). Most keys fit into one word or two.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
@@ -34,8 +34,9 @@ impl<'a> Probe<'a> {
             product as u64 ^ (product >> 64) as u64
         };
         let head = first_word(key) << 8 | (key.len() + 1).min(OUTSIDE as usize - 1) as u64;
-        let hash = match key.len() < WORD_BYTES {
-            true => fold(fold(head ^ seed, 0x9e37_79b9_7f4a_7c15), 0xd6e8_feb8_6659_fd93),
+        let tail = key.last_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        let hash = match key.len() < 2 * WORD_BYTES {
+            true => fold(fold(head ^ seed, 0x9e37_79b9_7f4a_7c15) ^ tail, 0xd6e8_feb8_6659_fd93),
             false => xxh3_64_with_seed(key, seed),
         };
         Probe { key, head, hash }

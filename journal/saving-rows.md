@@ -54,6 +54,20 @@ several lengths and blocks of under 256 rows keep the older form. Row files have
 
 Deltas and merged layers in a folder also bypass the page cache, as segments do. That was not timed for rows.
 
+## In a cluster
+
+One shard of two replicas, with its store in tmpfs and 2 million wallets, took 100,000 native events/s on four busy cores, with a checkpoint every 3 s. The two builds ran in turn, and all six runs were verified.
+These are ns for each event, of both replicas together, from 12 s of a profile. The newer build also has [compact results](results.md), which the uploading threads save too, and the new resident tables.
+
+| threads | `b4b83b40` | now |
+| --- | --- | --- |
+| sorting ahead of the upload | 502, 439, 474 | 123, 101, 116 |
+| uploading rows, results and records, now with most of the sort | 1,427, 1,143, 1,125 | 604, 724, 607 |
+| ingesting | 1,346, 1,382, 1,397 | 1,346, 1,497, 1,362 |
+| images | 178, 173, 182 | 207, 232, 200 |
+
+Why images take more was not looked into.
+
 ## Merging
 
 A sixty-fourth of the tables, 128 deltas of 600,000/s, in tmpfs, once for each form, side by side on a machine with a load of over 100. Wallets and limits shared one table there, which compresses worse.

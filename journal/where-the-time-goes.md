@@ -52,3 +52,7 @@ What the machines did. Epochs overlap, so these are shares of the whole time, an
 
 **So the machines mostly wait, and the way in which they coordinate must change.** They compute for a tenth of the time, even when the ledger is overloaded. Each step waits for the slowest
 of 12 shards, and the plan alone takes a third of an epoch. That is the case for [the hub](hub-design.md). It also shows that on a cluster, an epoch's messages cost more than its events do.
+
+## The hub on one machine
+
+**The question.** What is the first limit on the hub's top rate in one process? That needs 32 cores on which nothing else runs, and a profile.

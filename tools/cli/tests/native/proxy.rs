@@ -2,6 +2,7 @@
 
 use std::net::TcpStream;
 use std::process::Command;
+use std::{fs, io};
 
 use ledgerline_kafka::ProducerSequence;
 use rustix::process::{Pid, Signal, kill_process};
@@ -57,6 +58,22 @@ impl Proxied {
         let mut all = listing["processes"].as_array().unwrap().iter();
         let pid = all.find(|process| process["name"] == *name).unwrap()["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        let is_stopped = |thread: io::Result<fs::DirEntry>| {
+            let state = thread.and_then(|thread| fs::read_to_string(thread.path().join("stat")));
+            state.is_ok_and(|state| state.contains(") T "))
+        };
+        wait_until("every thread has stopped", || {
+            signal != Signal::STOP
+                || fs::read_dir(format!("/proc/{pid}/task")).unwrap().all(is_stopped)
+        });
+    }
+
+    /// The node that has a connection beside its probe's, if there is just one such.
+    fn node_of_the_client(&self) -> Option<usize> {
+        let status = json(&self.site.run(&format!("status --json --config {CONFIG}")).ok()?);
+        let count =
+            |node: usize| status["nodes"][node]["status"]["listener"]["connections"].as_u64();
+        [[2, 1], [1, 2]].iter().position(|counts| counts.map(Some) == [0, 1].map(count))
     }
 
     fn payments(&self) -> Vec<String> {
@@ -88,18 +105,26 @@ fn an_idempotent_producers_connection_outlasts_a_silent_node_and_each_batch_runs
 #[test]
 fn a_batch_without_a_sequence_is_never_sent_to_a_second_node() {
     let proxied = Proxied::new("", |_| String::new());
-    let socket = proxied.connect_to_first_node();
-    send(&socket, "before", None);
-    assert!(is_answered(&socket));
-    proxied.signal(0, Signal::STOP);
+    // On a busy machine a node may seem silent, and the connection then goes to the other or ends.
+    let mut served = None;
+    wait_until("a node serves the connection", || {
+        let socket = proxied.connect_to_first_node();
+        send(&socket, "before", None);
+        let node = is_answered(&socket).then(|| proxied.node_of_the_client()).flatten();
+        served = node.map(|node| (socket, node));
+        served.is_some()
+    });
+    let (socket, node) = served.unwrap();
+    proxied.signal(node, Signal::STOP);
     send(&socket, "doubtful", None);
     assert!(!is_answered(&socket));
 
     let socket = proxied.connect_to_first_node();
     send(&socket, "after", None);
     assert!(is_answered(&socket));
-    proxied.signal(0, Signal::KILL);
-    assert_eq!(proxied.payments(), ["before", "after"]);
+    proxied.signal(node, Signal::KILL);
+    let payments = proxied.payments();
+    assert_eq!(Vec::from_iter(payments.iter().skip_while(|it| *it == "before")), ["after"]);
 }
 
 #[test]

@@ -56,3 +56,7 @@ of 12 shards, and the plan alone takes a third of an epoch. That is the case for
 ## The hub on one machine
 
 **The question.** What is the first limit on the hub's top rate in one process? That needs 32 cores on which nothing else runs, and a profile.
+
+## The hub on 24 machines
+
+**The question.** Does the hub, which has no plan and no serial round trip, make the same cluster faster than the planner does? They take turns on the same machines.

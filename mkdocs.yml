@@ -30,6 +30,7 @@ nav:
   - How-to guides:
       - how-to/install.md
       - Build an application:
+          - how-to/sql.md
           - how-to/transfers.md
           - how-to/holds.md
           - how-to/statements.md
@@ -81,6 +82,7 @@ nav:
       - reference/benchmarks.md
       - reference/limits.md
       - Interfaces:
+          - reference/sql.md
           - reference/commands.md
           - reference/configuration.md
           - reference/settings.md

@@ -4,8 +4,7 @@
 as it does in PostgreSQL, names its keys before it runs, and keeps 70% of the Rust Tallyway's rate. This entry covers the
 compiler and evaluator, `crates/sql`. Its [README](../crates/sql/README.md) lists its limits and refusals.
 
-**Not built.** The connection to the engine, the commands, versions (and so the code `incompatible`), the wire protocol,
-and the store of ids behind `once_per_id`. The crate only describes that window, and compares two events' arguments.
+[A later entry](sql-in-the-engine.md) connects it to the engine and to the workspace, and has newer timings.
 
 ## Choices
 
@@ -33,7 +32,7 @@ After those changes, seeds 3000 to 3799, 4000 to 4799 and 5000 to 5799 agreed wi
 
 ## Speed
 
-`examples/speed.rs` times Tallyway's payments, with rows already decoded. The budget for 70% of the Rust version's rate
+`examples/speed.rs`, since removed, timed Tallyway's payments, with rows already decoded. The budget for 70% of the Rust version's rate
 is 450 ns to parse and declare, and 650 ns to apply and answer. **It is not met.** On a 32-core VM with a load average
 of 60 to 80, the medians were about 330 ns to parse, 590 to declare and 1,090 to apply and answer,
 and up to 510, 980 and 1,860 in the worst runs. Neither a quiet

@@ -7,6 +7,7 @@ usage() {
   cat <<'TEXT'
 Usage: scripts/benchmark.sh [OPTIONS]
 
+  --app FILE.sql      runs Tallyway from this file, such as examples/sql/tallyway.sql
   --wallets N         wallets in the starting tables, with a merchant for every 20  [40000000]
   --entries N         aged entries in the starting tables, 50 bytes each per copy   [0]
   --shards N          [4]
@@ -48,7 +49,7 @@ fail() {
 }
 
 wallets=40000000 entries=0 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
-embedded='' native='' posted='' cpus='' fault='' fault_at='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
+app='' embedded='' native='' posted='' cpus='' fault='' fault_at='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
 up_arguments=() bench_arguments=()
 
 parse_options() {
@@ -66,7 +67,7 @@ parse_options() {
       *)
         (($# >= 2)) || fail "$1 is unknown or needs a value; see --help"
         case $1 in
-          --wallets | --entries | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
+          --app | --wallets | --entries | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
             --warmup | --fault | --dir | --out) printf -v "${1#--}" %s "$2" ;;
           --fault-at) fault_at=$2 ;;
           --fault-seconds) fault_seconds=$2 ;;
@@ -87,6 +88,11 @@ parse_options() {
   elif [[ -n $embedded || $brokers == 0 ]]; then
     posted=yes
     [[ -n $embedded ]] || up_arguments+=(--no-topics)
+  fi
+  if [[ -n $app ]]; then
+    ((entries == 0)) || fail "--entries needs the built-in Tallyway; leave it or --app out"
+    [[ -n $embedded ]] || up_arguments+=(--app)
+    up_arguments+=("$app")
   fi
   [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
   [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
@@ -226,7 +232,7 @@ finish() {
     list_logs | tar -cC "$work" -T - | tar -xC "$out"
   fi
   if [[ -n $embedded ]]; then shape="embedded${cpus:+ cpus=$cpus}"; fi
-  shape+=${native:+ native}
+  shape+=${native:+ native}${app:+ app=${app##*/}}
   if ((entries > 0)); then shape+=" entries=$entries"; fi
   echo "ledger $shape wallets=$wallets cores=$(nproc) start_s=${start_seconds:--}" \
     "disk_mib=${disk_mib:--}${fault:+ fault=$fault}$(cat "$work/recovery" 2>/dev/null)"

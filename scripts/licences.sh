@@ -21,9 +21,8 @@ is_allowed() {
 }
 
 cd "$(dirname "$0")/.."
-packages=$(for manifest in Cargo.toml crates/sql/Cargo.toml; do
-  cargo tree --locked --manifest-path $manifest --workspace --target all --prefix none --format '{p}|{l}' || exit
-done | sed 's/ (\*)$//' | grep . | sort -u)
+packages=$(cargo tree --locked --workspace --target all --prefix none --format '{p}|{l}' |
+  sed 's/ (\*)$//' | grep . | sort -u)
 status=0
 while read -r licence; do
   is_allowed "$licence" && continue

@@ -133,7 +133,6 @@ class Check:
         os.environ["CARGO_BUILD_JOBS"] = str(max(1, CORES // 2))
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
         self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))
-        self.start(Job("sql", ["nice", "-n", "10", "crates/sql/check.sh"], has_summaries=True))
         rustdoc = [*NICE, "cargo", "doc", *WORKSPACE, "--no-deps"]
         self.start(clippy([]), Job("rustdoc", rustdoc, environment={"RUSTDOCFLAGS": "-D warnings"}))
         doctests = ["cargo", "test", *WORKSPACE, "--no-fail-fast", "--doc"]

@@ -242,8 +242,9 @@ impl KeySet {
         self.position_in(table_of(key), &key[KEY_PREFIX_BYTES..])
     }
 
+    /// The position of a key, given without its table and slot.
     #[inline]
-    fn position_in(&self, table: TableId, own: &[u8]) -> Option<usize> {
+    pub fn position_in(&self, table: TableId, own: &[u8]) -> Option<usize> {
         let keys = self.keys();
         let matches = |key: &Key| key.table == table && short::are_equal(key.own(&self.bytes), own);
         if keys.len() <= SCANNED_KEYS {

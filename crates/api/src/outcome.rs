@@ -154,7 +154,13 @@ pub(crate) fn write_applied(
             *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
         }
     }
-    open_object(frame, if is_plain { &[] } else { reserved });
+    turn_into_applied(frame, if is_plain { &[] } else { reserved })
+}
+
+/// Turns an output, as one line of JSON, into the frame of an applied event.
+#[inline]
+pub(crate) fn turn_into_applied(frame: &mut Vec<u8>, reserved: Reserved) -> Result<(), Rejection> {
+    open_object(frame, reserved);
     // The flags take the place of the opening brace, so that the body is not moved.
     frame[0] = 0;
     let bytes = APPLIED.len() + frame.len();

@@ -59,7 +59,7 @@ use futures::stream::BoxStream;
 use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_config::identity::Identity;
+use ledgerline_config::identity::{Identity, SqlFile};
 use ledgerline_order_log::Records;
 use ledgerline_protocol::LaneId;
 use serde::de::DeserializeOwned;
@@ -106,6 +106,9 @@ struct Root {
     format: u32,
     ledger: u64,
     application: String,
+    /// Its text, if it is written in SQL.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sql: Option<String>,
     #[serde(default)]
     token: Option<u64>,
     /// Whether it and every bundle of documents are stored twice. Earlier releases stored each once.
@@ -183,9 +186,16 @@ impl Backup {
             ),
             (None, None) => {
                 store.check_servers().await?;
-                let Identity { ledger, application, .. } = identity.clone();
+                let Identity { ledger, application, configuration, .. } = identity.clone();
                 let token = Some(rand::random());
-                let own = Root { format: FORMAT, ledger, application, token, has_spares: true };
+                let own = Root {
+                    format: FORMAT,
+                    ledger,
+                    application,
+                    sql: configuration.sql,
+                    token,
+                    has_spares: true,
+                };
                 let own = Files::encode(&own);
                 files.decode(ROOT, &files.create(ROOT, own).await?)?
             }
@@ -249,6 +259,11 @@ impl Backup {
     /// The name of that ledger's application.
     pub fn application(&self) -> &str {
         &self.root.application
+    }
+
+    /// That application, if it is written in SQL.
+    pub fn sql(&self) -> Option<SqlFile> {
+        SqlFile::named(&self.root.application, self.root.sql.as_deref())
     }
 
     /// Where the files of its [points](Point) are read.

@@ -24,6 +24,42 @@ pub struct OtherTables {
     needed: u32,
 }
 
+/// An application in SQL, as a ledger, a backup or an export stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlFile {
+    /// The application's name.
+    pub name: String,
+    /// The file's text.
+    pub text: String,
+}
+
+/// A ledger runs an application in SQL, and the command has another application.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the ledger runs the SQL application `{}`, whose text it stores, and this is another \
+     application. Use the `ledgerline` binary, and name no file. To change the text, export the \
+     ledger, and load that with --tables-only into a new one",
+    .0.name
+)]
+pub struct OtherSql(pub SqlFile);
+
+impl SqlFile {
+    /// That of an application, if it is written in SQL.
+    pub fn of(application: &Application) -> Option<SqlFile> {
+        SqlFile::named(application.name(), application.sql())
+    }
+
+    /// That of an application with this name and perhaps a text.
+    pub fn named(name: &str, text: Option<&str>) -> Option<SqlFile> {
+        text.map(|text| SqlFile { name: name.into(), text: text.into() })
+    }
+
+    /// Refuses an application that was not compiled from it.
+    pub fn check(self, application: &Application) -> Result<(), OtherSql> {
+        if application.sql() == Some(&self.text) { Ok(()) } else { Err(OtherSql(self)) }
+    }
+}
+
 /// The facts that every node, disk and peer must agree on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -51,6 +87,9 @@ pub struct Configuration {
     /// That version's [`Application::stored_forms`]. An older ledger keeps it in `forms/` instead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_forms: Option<u64>,
+    /// That version's text, if it is written in SQL.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sql: Option<String>,
     /// The version before, and the checkpoint whose rows both were found to read alike, if any of
     /// their tables differ in type.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -135,7 +174,8 @@ impl Configuration {
     /// This configuration, with a version of the application.
     pub fn with_version(&self, application: &Application) -> Configuration {
         let (version, stored_forms) = (application.version(), Some(application.stored_forms()));
-        Configuration { version, stored_forms, ..self.clone() }
+        let sql = application.sql().map(str::to_owned);
+        Configuration { version, stored_forms, sql, ..self.clone() }
     }
 
     /// This configuration, with the nodes that a file lists. One that stays in its shard keeps its
@@ -167,7 +207,7 @@ impl Configuration {
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|member| member.id);
-        let mut next = Configuration { members, ..*self };
+        let mut next = Configuration { members, sql: self.sql.clone(), ..*self };
         if !next.has_members_of(self) && next.members.iter().all(|member| member.zone.is_some()) {
             next.align_with_zones(self);
         }
@@ -264,6 +304,11 @@ impl Identity {
         self.configuration.ancestry.map_or(self.ledger, |it| it.founder)
     }
 
+    /// Its application, if that is written in SQL.
+    pub fn sql(&self) -> Option<SqlFile> {
+        SqlFile::named(&self.application, self.configuration.sql.as_deref())
+    }
+
     /// Whether the ledger is a cluster's, and not an embedded one.
     pub fn is_cluster(&self) -> bool {
         self.kafka.is_some()
@@ -273,6 +318,14 @@ impl Identity {
     /// Refuses a binary or a configuration file that could not be this ledger's, whatever its
     /// layout and version.
     pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
+        match self.sql() {
+            Some(sql) => sql.check(application)?,
+            None => ensure!(
+                application.sql().is_none(),
+                "the ledger at {} runs an application in Rust; name no SQL file",
+                config.checkpoints.url,
+            ),
+        }
         ensure!(
             self.application == application.name(),
             "the ledger at {} belongs to the application `{}`, but this binary holds `{}`; \
@@ -334,6 +387,9 @@ impl Identity {
         let partial = application.versions().filter_map(|version| version.with_partial_entries());
         let found = application.versions().chain(partial).find(|version| self.is_of(version));
         found.ok_or_else(|| {
+            if let Some(Err(other)) = self.sql().map(|sql| sql.check(application)) {
+                return other.into();
+            }
             let (name, needed) = (self.application.clone(), self.configuration.version);
             let held: Vec<_> = application.versions().map(|version| version.version()).collect();
             match held.contains(&needed) {

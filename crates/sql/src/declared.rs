@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::{Row, Slot, Value};
+use crate::{Row, Value};
 
 /// Up to so many keys, comparing with each is faster than hashing.
 const FEW_KEYS: usize = 16;
@@ -40,14 +40,14 @@ pub enum Scope<'a> {
 #[derive(Debug, Default)]
 pub struct Declared<'a> {
     keys: Vec<DeclaredKey<'a>>,
-    /// The slots of the keys after the first few.
-    later_slots: HashMap<(usize, Row<'a>), Slot>,
+    /// The positions of the keys after the first few.
+    later_keys: HashMap<(usize, Row<'a>), usize>,
     scopes: Vec<(Scope<'a>, bool)>,
     later_scopes: HashSet<(Scope<'a>, bool)>,
 }
 
 impl<'a> Declared<'a> {
-    /// The keys, each once. A key's position is its [`Slot`].
+    /// The keys, each once.
     pub fn keys(&self) -> &[DeclaredKey<'a>] {
         &self.keys
     }
@@ -57,34 +57,34 @@ impl<'a> Declared<'a> {
         &self.scopes
     }
 
-    /// The slot of a declared key.
     #[inline]
-    pub fn slot(&self, table: usize, key: &[Value<'a>]) -> Option<Slot> {
+    fn position(&self, table: usize, key: &[Value<'a>]) -> Option<usize> {
         let mut first = self.keys.iter().take(FEW_KEYS);
         match first.position(|declared| declared.table == table && declared.key == key) {
             None if self.keys.len() > FEW_KEYS => {
-                let later: &HashMap<(usize, Row), Slot> = &self.later_slots;
+                let later: &HashMap<(usize, Row), usize> = &self.later_keys;
                 later.get(&(table, key)).copied()
             }
-            position => position.map(Slot),
+            position => position,
         }
     }
 
     pub(crate) fn clear(&mut self) {
         self.keys.clear();
-        self.later_slots.clear();
+        self.keys.reserve(FEW_KEYS);
+        self.later_keys.clear();
         self.scopes.clear();
         self.later_scopes.clear();
     }
 
     #[inline]
     pub(crate) fn add_key(&mut self, table: usize, key: Row<'a>, writes: bool) {
-        if let Some(Slot(slot)) = self.slot(table, key) {
-            self.keys[slot].writes |= writes;
+        if let Some(position) = self.position(table, key) {
+            self.keys[position].writes |= writes;
             return;
         }
         if self.keys.len() >= FEW_KEYS {
-            self.later_slots.insert((table, key), Slot(self.keys.len()));
+            self.later_keys.insert((table, key), self.keys.len());
         }
         self.keys.push(DeclaredKey { table, key, writes });
     }

@@ -1,5 +1,6 @@
 //! Compiles an application that is written in a subset of PostgreSQL's DDL and PL/pgSQL, and runs
-//! its events as PostgreSQL would. The engine does not use it yet. `README.md` has the design.
+//! its events as PostgreSQL would. [`application`] gives the engine all that it needs.
+//! `README.md` has the design.
 //!
 //! An event takes three steps, each a method of [`Stream`], and all in one [`Arena`]:
 //!
@@ -28,6 +29,7 @@ mod code;
 mod compile;
 mod declared;
 mod diagnostic;
+mod engine;
 mod json;
 mod numeric;
 mod outcome;
@@ -41,6 +43,7 @@ mod value;
 pub use compile::compile;
 pub use declared::{Declared, DeclaredKey, Scope};
 pub use diagnostic::{Diagnostic, DiagnosticCode};
+pub use engine::application;
 pub use outcome::{Refusal, Verdict};
 pub use program::{Arguments, Program, Stream};
 pub use rows::{Rows, Scan, Slot};

@@ -253,6 +253,14 @@ impl Numeric {
         }
     }
 
+    /// How many units of this scale it is, or the nearest `i128`.
+    pub fn saturating_units(&self, scale: u8, rounding: Rounding) -> i128 {
+        match self.rounded(scale.into(), rounding).units {
+            Units::Short(short) => short,
+            long => long.sign() * i128::MAX,
+        }
+    }
+
     pub fn integer(&self) -> Ran<'static, i64> {
         match self.rounded(0, Rounding::HalfAway).units {
             Units::Short(short) => i64::try_from(short).map_err(|_| Stop::OUT_OF_RANGE),

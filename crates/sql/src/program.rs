@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::code::{Check, Routine};
+use crate::code::{Check, Expr, Routine};
 use crate::run::{self, Applier, Declarer};
 use crate::{
     Arena, Column, Declared, IndexSchema, Refusal, Row, Rows, Scope, TableSchema, Value, Verdict,
@@ -19,6 +19,15 @@ pub struct Program {
     pub indexes: Vec<IndexSchema>,
     /// The streams.
     pub streams: Vec<Stream>,
+    pub(crate) lines: Lines,
+}
+
+/// The line that defines each of those.
+#[derive(Debug, Default)]
+pub(crate) struct Lines {
+    pub tables: Vec<usize>,
+    pub indexes: Vec<usize>,
+    pub streams: Vec<usize>,
 }
 
 /// A stream, and the procedure that runs its events.
@@ -58,27 +67,23 @@ pub struct Arguments<'a> {
     pub is_scheduled: bool,
 }
 
-impl Arguments<'_> {
-    /// Whether a repeat of an id has the first event's arguments, in value: `1.0` equals `1.00`.
-    pub fn equals(&self, other: &Arguments) -> bool {
-        fn equal(left: &[Value], right: &[Value]) -> bool {
-            left.len() == right.len()
-                && left.iter().zip(right).all(|pair| match pair {
-                    (Value::Row(left), Value::Row(right))
-                    | (Value::Array(left), Value::Array(right)) => equal(left, right),
-                    (left, right) => {
-                        left == right || left.compare(right).is_some_and(|order| order.is_eq())
-                    }
-                })
-        }
-        equal(self.values, other.values)
-    }
-}
-
 impl Program {
     /// The position of the stream with this name.
     pub fn stream_named(&self, name: &str) -> Option<usize> {
         self.streams.iter().position(|stream| stream.name == name)
+    }
+
+    /// The indexes whose entries these assignments may move. Without any, the row is deleted.
+    #[inline]
+    pub(crate) fn moved_indexes(
+        &self,
+        table: usize,
+        assignments: Option<&[(usize, Expr)]>,
+    ) -> impl Iterator<Item = usize> {
+        self.tables[table].indexes.iter().copied().filter(move |&index| {
+            let columns = &self.indexes[index].columns;
+            assignments.is_none_or(|all| all.iter().any(|(column, _)| columns.contains(column)))
+        })
     }
 }
 
@@ -153,21 +158,12 @@ impl Stream {
         program: &'a Program,
         event: Arguments<'a>,
         arena: &'a Arena,
-        declared: &Declared<'a>,
         rows: &mut impl Rows<'a>,
     ) -> Result<Verdict<'a>, Refusal<'a>> {
         arena.begin_step();
         run::with_frame(self.procedure.frame_size, |frame| {
             self.bind(event.values, frame);
-            Applier::run(
-                program,
-                &self.procedure,
-                frame,
-                event.is_scheduled,
-                arena,
-                declared,
-                rows,
-            )?;
+            Applier::run(program, &self.procedure, frame, event.is_scheduled, arena, rows)?;
             if let Some(Value::Text(reason)) = self.reason_parameter.map(|reason| frame[reason]) {
                 return Ok(Verdict::Rejected(reason));
             }

@@ -4,8 +4,7 @@ use std::ops::Bound;
 
 use crate::{Row, Value};
 
-/// The place of one key's row, whether or not that exists. Slot `n` belongs to the `n`th of
-/// [`Declared::keys`](crate::Declared::keys), and [`Rows::look_up`] hands out later ones.
+/// The place of one key's row, whether or not that exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot(pub usize);
 
@@ -40,7 +39,7 @@ pub trait Rows<'a> {
     /// Replaces or deletes the row in a slot, with its index entries.
     fn write(&mut self, slot: Slot, row: Option<Row<'a>>) -> Result<(), &'static str>;
 
-    /// The slot of a key that only a scope covers. The same key always gets the same slot.
+    /// The slot of a key. The same key always gets the same slot.
     fn look_up(&mut self, table: usize, key: Row<'a>) -> Result<Slot, &'static str>;
 
     /// A scan's first row, or the one after a row that it has just returned.

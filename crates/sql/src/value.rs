@@ -117,9 +117,14 @@ pub struct Arena {
 }
 
 impl Arena {
-    /// Drops every value, and keeps the memory.
+    /// Drops every value, and keeps the memory, unless a rare event has taken much.
+    #[inline]
     pub fn reset(&mut self) {
+        if self.bump.allocated_bytes() > MAX_VALUE_BYTES {
+            self.bump = Bump::new();
+        }
         self.bump.reset();
+        self.begin_step();
     }
 
     /// Copies values in, such as those of a row that has been decoded.
@@ -131,6 +136,11 @@ impl Arena {
     /// Copies text in.
     pub fn text(&self, text: &str) -> &str {
         self.bump.alloc_str(text)
+    }
+
+    /// Copies an event in.
+    pub(crate) fn keep(&self, bytes: &[u8]) -> &[u8] {
+        self.bump.alloc_slice_copy(bytes)
     }
 
     pub(crate) fn begin_step(&self) {
@@ -149,13 +159,19 @@ impl Arena {
     }
 
     #[inline]
-    pub(crate) fn copy<'a>(&'a self, values: &[Value<'a>]) -> Ran<'a, &'a mut [Value<'a>]> {
+    pub(crate) fn copy<'a>(&'a self, values: &[Value<'a>]) -> Ran<'static, &'a mut [Value<'a>]> {
         self.charge(values.len() * 24)?;
         Ok(self.row(values))
     }
 
+    #[inline(always)]
+    pub(crate) fn one<'a>(&'a self, value: &Value<'a>) -> Ran<'static, Row<'a>> {
+        self.charge(24)?;
+        Ok(std::slice::from_ref(self.bump.alloc(*value)))
+    }
+
     #[inline]
-    pub(crate) fn nulls<'a>(&'a self, count: usize) -> Ran<'a, &'a mut [Value<'a>]> {
+    pub(crate) fn nulls<'a>(&'a self, count: usize) -> Ran<'static, &'a mut [Value<'a>]> {
         self.charge(count * 24)?;
         Ok(self.bump.alloc_slice_fill_copy(count, Value::Null))
     }

@@ -147,10 +147,11 @@ fn write(
     }
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
+    let sql = application.sql().map(str::to_owned);
     let application = application.name().to_owned();
     let (epoch, origin) = (manifest.epoch(), Some(origin));
     let snapshot =
-        Snapshot { epoch, application, format, rows, checksums, sources, left_out, origin };
+        Snapshot { epoch, application, sql, format, rows, checksums, sources, left_out, origin };
     snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
     Ok(Written::Whole(snapshot.into(), replaced))
 }

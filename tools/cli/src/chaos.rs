@@ -54,6 +54,9 @@ pub struct Chaos {
 #[command(next_help_heading = "A cluster of its own, on this machine")]
 #[group(conflicts_with = "config")]
 struct OwnCluster {
+    /// Runs Tallyway from this file, such as examples/sql/tallyway.sql
+    #[arg(long, value_name = "FILE.sql")]
+    app: Option<PathBuf>,
     /// How many shards it has
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=32))]
     shards: u16,
@@ -143,6 +146,7 @@ impl Chaos {
         ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         Ok(Trial {
             binary: std::env::current_exe().context("cannot find this program's own file")?,
+            app: self.own.app.clone(),
             dir,
             tables,
             accounts,
@@ -176,7 +180,15 @@ impl OwnCluster {
 
     fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
         let shape = self.shape();
-        let is_possible = |operation: &&Operation| shape.brokers > 0 || !operation.needs_brokers();
+        let has_one_version =
+            |operation: &Operation| self.app.is_some() && *operation == Operation::ActivateVersion;
+        ensure!(
+            !self.operations.iter().any(has_one_version),
+            "an application in SQL has only one version"
+        );
+        let is_possible = |operation: &&Operation| {
+            (shape.brokers > 0 || !operation.needs_brokers()) && !has_one_version(operation)
+        };
         if let Some(operation) = self.operations.iter().find(|it| !is_possible(it)) {
             anyhow::bail!("{operation} needs an outside Kafka; give --brokers 1 or more");
         }

@@ -1,4 +1,4 @@
-//! The `ledgerline` binary: the engine's commands with Tallyway built in, and Tallyway's trials.
+//! The `ledgerline` binary: the engine's commands for a SQL file or the built-in Tallyway, and Tallyway's trials.
 
 mod aged;
 mod bench;
@@ -9,12 +9,14 @@ mod generate;
 mod new;
 mod progress;
 mod reports;
+mod sql;
 mod verify;
 
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use clap::{Parser, Subcommand, value_parser};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, value_parser};
+use ledgerline::Application;
 
 /// Serializable multi-key transactions over parallel event streams, with the Tallyway payments
 /// network built in.
@@ -34,6 +36,10 @@ enum Command {
     Demo(demo::Demo),
     /// Makes a Rust crate with a small application and its tests, to start your own from
     New(new::New),
+    /// Compiles an application in SQL, and prints the keys and scopes of each stream
+    Check(sql::Check),
+    /// Prints what PostgreSQL must load before it can load an application in SQL
+    Prelude,
     #[command(flatten)]
     Engine(ledgerline::Command),
     /// Writes the starting tables that `bench` expects
@@ -50,14 +56,21 @@ enum Command {
     Chaos(chaos::Chaos),
 }
 
-fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    ledgerline::run(async {
-        let application = tallyway::in_versions(arguments.versions);
-        let application = Arc::new(application.generating(tallyway::ENTRIES, aged::entries));
-        match arguments.command {
+impl Command {
+    fn uses_application(&self) -> bool {
+        match self {
+            Command::Engine(command) => command.uses_application(),
+            Command::Floor(_) | Command::Verify(_) => true,
+            _ => false,
+        }
+    }
+
+    async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
+        match self {
             Command::Demo(command) => command.run(application).await,
             Command::New(command) => command.run(),
+            Command::Check(command) => command.run(),
+            Command::Prelude => sql::print_prelude(),
             Command::Engine(command) => command.run(application).await,
             Command::Generate(command) => tokio::task::block_in_place(|| command.run(&application)),
             Command::Bench(command) => command.run().await,
@@ -66,5 +79,19 @@ fn main() -> ExitCode {
             Command::Verify(command) => command.run(application).await,
             Command::Chaos(command) => command.run().await,
         }
+    }
+}
+
+fn main() -> ExitCode {
+    let matches = sql::with_file_arguments(Arguments::command()).get_matches();
+    let parse = || Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let Arguments { versions, command } = parse();
+    ledgerline::run(async {
+        let tallyway = tallyway::in_versions(versions).generating(tallyway::ENTRIES, aged::entries);
+        if !command.uses_application() {
+            return command.run(tallyway.into()).await;
+        }
+        sql::run_on_application(&matches, tallyway, |application| parse().command.run(application))
+            .await
     })
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::Application;
 use crate::erased::likeness::ReadMembers;
 use crate::erased::timers::TimerTable;
-use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableId, TableSchema};
+use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableDefinition, TableId, TableSchema};
 use crate::event::Json;
 use crate::{Codec, Event, Index, Output, Record, Table, Timers, panics};
 
@@ -45,6 +45,7 @@ impl Application {
             streams,
             outputs,
             has_timers: false,
+            sql: None,
             earlier: None,
             with_partial_entries: None,
             has_partial_entries: false,
@@ -100,7 +101,10 @@ impl ApplicationBuilder {
         index: Index<K, R, V>,
     ) -> Result<(), String> {
         let tables = &self.application.tables;
-        let schema = TableSchema::of_index(TableId(tables.len() as u8), index, tables)?;
+        self.add_entries(TableSchema::of_index(TableId(tables.len() as u8), index, tables)?)
+    }
+
+    fn add_entries(&mut self, schema: TableSchema) -> Result<(), String> {
         let table = schema.index().expect("it is an index").table();
         let id = self.add_table(|_| Ok(schema))?;
         self.application.tables[usize::from(table.0)].indexes.push(id);
@@ -139,6 +143,38 @@ impl ApplicationBuilder {
         let found =
             found.last().ok_or(format!("parse_ahead: no stream of {name} is added before it"));
         self.noting(found)
+    }
+
+    /// Adds a table in another language than Rust.
+    #[doc(hidden)]
+    pub fn erased_table(mut self, table: TableDefinition) -> Self {
+        let name = table.name;
+        let added = self.add_table(|id| TableSchema::of_definition(id, table));
+        self.noting(added.map_err(|problem| format!("table {name}: {problem}")))
+    }
+
+    /// Adds an index of such a table, by the positions of its columns.
+    #[doc(hidden)]
+    pub fn erased_index(
+        mut self,
+        name: &'static str,
+        (table, columns): (TableId, Vec<usize>),
+        is_unique: bool,
+    ) -> Self {
+        let tables = &self.application.tables;
+        let entries = (TableId(tables.len() as u8), name);
+        let table =
+            tables.get(usize::from(table.0)).ok_or("its table is not added before it".into());
+        let schema = table.and_then(|table| table.index_of_columns(entries, columns, is_unique));
+        let added = schema.and_then(|schema| self.add_entries(schema));
+        self.noting(added.map_err(|problem| format!("index {name}: {problem}")))
+    }
+
+    /// Records the SQL that the application was compiled from.
+    #[doc(hidden)]
+    pub fn compiled_from(mut self, sql: &str) -> Self {
+        self.application.sql = Some(sql.into());
+        self
     }
 
     /// Adds a stream in another language than Rust.

@@ -23,6 +23,7 @@ pub struct Application {
     streams: Vec<StreamSchema>,
     outputs: Vec<OutputSchema>,
     has_timers: bool,
+    sql: Option<Arc<str>>,
     earlier: Option<Arc<Application>>,
     /// This version as release 0.2.0 ran it, if that kept partial entries in one of its indexes.
     with_partial_entries: Option<Arc<Application>>,
@@ -40,6 +41,11 @@ impl Application {
         self.version
     }
 
+    /// Its text, if it is written in SQL. Its ledgers store that.
+    pub fn sql(&self) -> Option<&str> {
+        self.sql.as_deref()
+    }
+
     /// This version and those that it [upgrades](ApplicationBuilder::upgrades), newest first.
     pub fn versions(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Application>> {
         std::iter::successors(Some(self), |version| version.earlier.as_ref())
@@ -51,7 +57,7 @@ impl Application {
     }
 
     /// A hash of the name, the version, the streams, the outputs, the indexes, and the tables with their columns,
-    /// lifetimes, placements and orders.
+    /// lifetimes, placements and orders. It also covers any [SQL](Self::sql).
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
@@ -69,6 +75,7 @@ impl Application {
         for index in self.tables.iter().filter_map(TableSchema::index) {
             definition.extend(postcard::to_stdvec(&index.definition).expect("it is numbers"));
         }
+        definition.extend(self.sql().unwrap_or_default().bytes());
         xxh3_64(&definition)
     }
 

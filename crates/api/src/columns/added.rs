@@ -57,9 +57,14 @@ impl Fields {
         if count > 1 {
             return self.add::<K>(key, count);
         }
-        self.bytes.extend_from_slice(key);
-        self.ends.push(self.bytes.len());
+        self.push(key);
         Some(())
+    }
+
+    /// Adds one column.
+    pub fn push(&mut self, field: &[u8]) {
+        self.bytes.extend_from_slice(field);
+        self.ends.push(self.bytes.len());
     }
 
     /// Adds the first `count` columns of a row. Those that an older row lacks have their defaults.

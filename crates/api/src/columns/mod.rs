@@ -56,6 +56,12 @@ pub struct Column {
 }
 
 impl Column {
+    /// One of a [`TableDefinition`](crate::erased::TableDefinition).
+    pub fn new(name: &'static str, kind: ColumnKind, nullable: bool) -> Column {
+        let bits = if kind == ColumnKind::I64 { 64 } else { 0 };
+        Column { name, kind, nullable, bits, variants: &[], length: None }
+    }
+
     /// Whether this column reads what `earlier` stored as the same values.
     pub(crate) fn follows(&self, earlier: &Column) -> bool {
         let (parts, old_parts) = (self.kind.parts(), earlier.kind.parts());

@@ -30,6 +30,7 @@ pub use self::stream::{
     StreamRunner, StreamSchema,
 };
 pub use self::table::TableSchema;
+pub use self::table::dynamic::{RowCheck, TableDefinition, append_stored, take_stored};
 pub use self::table::index::IndexSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};

@@ -59,7 +59,8 @@ impl<'a> Fields<'a> {
     /// field, and so lost its values. Under `flatten`, `tag` or `untagged`, and behind a codec that reads
     /// JSON, only trying shows that: such a struct `accepts` nonsense within the branch, but not in its place.
     #[inline]
-    pub(crate) fn parse_checked<T>(
+    #[doc(hidden)]
+    pub fn parse_checked<T>(
         self,
         parse: impl FnOnce() -> Result<T, Rejection>,
         accepts: impl Fn(&[u8]) -> bool,

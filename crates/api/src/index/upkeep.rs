@@ -92,11 +92,23 @@ impl<'a> Transaction<'a> {
                 "the event did not declare that it would read by {value} of {name}"
             )));
         }
+        let keys = self.search_stored((entries, table), &prefix, (is_descending, count));
+        let keys = keys.iter().map(|key| table.read_key(key)).collect::<Result<_, _>>();
+        keys.map_err(|error| Rejection::encoding_failed(error.to_string()))
+    }
+
+    /// The stored keys of the first rows whose entries have this prefix. It is one look-up.
+    pub(crate) fn search_stored(
+        &mut self,
+        (entries, table): (&TableSchema, &TableSchema),
+        prefix: &[u8],
+        (is_descending, count): (bool, usize),
+    ) -> Vec<Vec<u8>> {
         let mut moves = self.moves(|it| it.id() == entries.id());
         moves.retain(|it| it.old != it.new && !planted!("a-look-up-misses-its-own-entry"));
-        let has_value = |entry: &&Vec<u8>| entry.starts_with(&prefix);
+        let has_value = |entry: &&Vec<u8>| entry.starts_with(prefix);
         let gone = Vec::from_iter(moves.iter().filter_map(|it| it.old.as_ref()).filter(has_value));
-        let (start, end, most_rows) = (prefix.clone(), end_of(&prefix), count + gone.len());
+        let (start, end, most_rows) = (prefix.to_vec(), end_of(prefix), count + gone.len());
         // Each entry's key, and that of its row.
         let mut found = Vec::new();
         self.scan_stored(&Span { start, end, is_descending, most_rows }, |entry, row| {
@@ -114,9 +126,7 @@ impl<'a> Transaction<'a> {
         if is_descending {
             found.reverse();
         }
-        let keys =
-            found.iter().take(count).map(|(_, key)| table.read_key(key)).collect::<Result<_, _>>();
-        keys.map_err(|error| Rejection::encoding_failed(error.to_string()))
+        found.into_iter().take(count).map(|(_, key)| key).collect()
     }
 
     /// The moves of the rows that have been written, in some indexes. They are in the order of those

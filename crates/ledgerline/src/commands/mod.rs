@@ -25,6 +25,7 @@ mod sink;
 mod skip_input;
 mod snapshot;
 mod status;
+mod stored_sql;
 mod topics;
 mod zones;
 
@@ -32,6 +33,7 @@ use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 
+pub use self::stored_sql::{own_sql, sql_of_origin};
 use crate::Application;
 
 /// The engine's commands. Flatten this into a `clap` parser to offer them beside your own.
@@ -108,6 +110,22 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it depends on the application at all.
+    pub fn uses_application(&self) -> bool {
+        use local::Local::{Resize, Up};
+        match self {
+            Self::Local(command) => matches!(command, Up(_) | Resize(_)),
+            Self::Certificates(_)
+            | Self::Clocks(_)
+            | Self::LogServer(_)
+            | Self::Proxy(_)
+            | Self::RejectSchemas(_)
+            | Self::Results(_)
+            | Self::Status(_) => false,
+            _ => true,
+        }
+    }
+
     /// Carries out the command for `application`.
     // An `async fn` is compiled in the crate that polls it, which would compile the whole server again
     // in every binary. The box keeps that code in this crate.

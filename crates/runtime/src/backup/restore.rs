@@ -51,6 +51,7 @@ impl Restore {
         moment: Moment,
     ) -> Result<Self> {
         application.check_overflow()?;
+        backup.sql().map_or(Ok(()), |sql| sql.check(application))?;
         ensure!(
             backup.application() == application.name(),
             "{} is the backup of a ledger of the application `{}`, but this binary holds `{}`; run \

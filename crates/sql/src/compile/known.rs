@@ -1,29 +1,39 @@
-//! Proves that every timer's name follows from the event alone. It follows the rules by which keys
-//! are declared, but for all events at once, so whatever it finds known is known to them too.
+//! Finds out what follows from the event alone: every timer's name must, and keys may. It follows the rules
+//! by which keys are declared, but for all events at once, so whatever it finds known is known to them too.
 
-use crate::Stream;
+use super::reach::Reach;
 use crate::code::{Expr, Loop, Routine, Sequence, Statement};
 use crate::diagnostic::{Compiled, mistake, refuse};
+use crate::{Program, Stream};
 
 /// Calls and nested loops multiply the work, which is counted in variables looked at.
 const MAX_WORK: usize = 50_000_000;
 
 pub(super) fn check_timer_names(streams: &[Stream]) -> Compiled<()> {
-    let mut tracer = Tracer { work: 0, may_jump: false, may_return: false };
+    let mut tracer = Tracer { work: 0, may_jump: false, may_return: false, reach: None };
     streams.iter().try_for_each(|stream| {
         tracer.routine(&stream.procedure, &mut vec![false; stream.procedure.frame_size])
     })
 }
 
+/// All that some event of a stream may declare.
+pub(super) fn trace_reach<'p>(program: &'p Program, stream: &Stream) -> Option<Reach<'p>> {
+    let reach = Some(Reach::new(program));
+    let mut tracer = Tracer { work: 0, may_jump: false, may_return: false, reach };
+    tracer.routine(&stream.procedure, &mut vec![false; stream.procedure.frame_size]).ok()?;
+    tracer.reach
+}
+
 /// A frame here says of each variable whether it may be unknown.
-struct Tracer {
+struct Tracer<'p> {
+    reach: Option<Reach<'p>>,
     work: usize,
     /// Whether an unknown condition guards an `EXIT` or a `CONTINUE` of this loop, or a `RETURN`.
     may_jump: bool,
     may_return: bool,
 }
 
-fn is_unknown(expr: &Expr, frame: &mut [bool]) -> bool {
+pub(super) fn is_unknown(expr: &Expr, frame: &mut [bool]) -> bool {
     match expr {
         Expr::Variable(variable) | Expr::Member(variable, _) => frame[*variable],
         Expr::Now | Expr::Exists(_) => true,
@@ -46,7 +56,7 @@ struct Departures {
     returning: Vec<bool>,
 }
 
-impl Tracer {
+impl Tracer<'_> {
     fn routine(&mut self, routine: &Routine, frame: &mut [bool]) -> Compiled<()> {
         let outer = std::mem::take(&mut self.may_return);
         let mut departures =
@@ -74,6 +84,9 @@ impl Tracer {
                     Unsupported,
                     "use fewer nested loops and calls, so that the names of timers can be traced"
                 );
+            }
+            if let Some(reach) = &mut self.reach {
+                reach.note(statement, frame);
             }
             match statement {
                 Statement::Assign(target, value) => {

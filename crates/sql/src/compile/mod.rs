@@ -10,6 +10,7 @@ mod known;
 mod names;
 mod operators;
 mod queries;
+mod reach;
 mod routines;
 mod scope;
 mod streams;
@@ -62,8 +63,6 @@ struct Catalog {
     constraint_names: HashSet<String>,
     /// How deep the deepest domain's check nests.
     check_depth: usize,
-    /// The line of each table.
-    table_lines: Vec<usize>,
     /// What it has spent of [`MAX_WORK`].
     work: Cell<usize>,
     timers: Vec<TimerUse>,
@@ -76,20 +75,21 @@ impl Catalog {
             let line = tokens.line();
             let statement = tokens.take_statement();
             if !statement.rest().is_empty() {
-                self.define(&statement, line).map_err(|mistake| mistake.at(line))?;
+                self.define(&statement).map_err(|mistake| mistake.at(line))?;
+                let Program { tables, indexes, streams, lines } = &mut self.program;
+                lines.tables.resize(tables.len(), line);
+                lines.indexes.resize(indexes.len(), line);
+                lines.streams.resize(streams.len(), line);
             }
         }
         self.finish()
     }
 
-    fn define(&mut self, tokens: &Tokens, line: usize) -> Compiled<()> {
+    fn define(&mut self, tokens: &Tokens) -> Compiled<()> {
         match tokens.parse("")? {
             NodeEnum::CreateDomainStmt(domain) => self.define_domain(&domain),
             NodeEnum::CompositeTypeStmt(composite) => self.define_composite(&composite),
-            NodeEnum::CreateStmt(table) => {
-                self.table_lines.push(line);
-                self.define_table(&table)
-            }
+            NodeEnum::CreateStmt(table) => self.define_table(&table),
             NodeEnum::IndexStmt(index) => self.define_index(&index),
             NodeEnum::CreateFunctionStmt(routine) => self.define_routine(&routine, tokens),
             NodeEnum::CallStmt(call) => self.declare(syntax::present(&call.funccall)?),

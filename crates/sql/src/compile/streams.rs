@@ -223,7 +223,7 @@ impl Catalog {
     }
 
     pub(super) fn finish(mut self) -> Compiled<Program> {
-        for (table, &line) in self.program.tables.iter().zip(&self.table_lines) {
+        for (table, &line) in self.program.tables.iter().zip(&self.program.lines.tables) {
             if table.key.is_empty() && table.output_partitions.is_none() {
                 return Err(mistake!(
                     NoKey,

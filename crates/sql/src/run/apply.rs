@@ -13,13 +13,12 @@ use crate::code::{
 };
 use crate::outcome::{Ran, Stop};
 use crate::value::NULLS;
-use crate::{Arena, Declared, Program, Refusal, Row, Rows, Scan, Slot, TableSchema, Value, json};
+use crate::{Arena, Program, Refusal, Row, Rows, Scan, Slot, TableSchema, Value, json};
 
 const MAX_SCANNED_ROWS: usize = 1000;
 
 pub(crate) struct Applier<'a, 'r, R> {
     program: &'a Program,
-    declared: &'r Declared<'a>,
     rows: &'r mut R,
 }
 
@@ -30,26 +29,28 @@ impl<'a, 'r, R: Rows<'a>> Applier<'a, 'r, R> {
         frame: &mut Frame<'a>,
         is_scheduled: bool,
         arena: &'a Arena,
-        declared: &'r Declared<'a>,
         rows: &'r mut R,
     ) -> Result<(), Refusal<'a>> {
-        let mut interpreter =
-            Interpreter::new(Applier { program, declared, rows }, arena, is_scheduled);
+        let mut interpreter = Interpreter::new(Applier { program, rows }, arena, is_scheduled);
         let ended = interpreter.enter(procedure, frame);
         ended.map_err(|stop| Refusal { reason: stop.0, detail: interpreter.detail.map(Into::into) })
     }
 
     #[inline]
     fn slot(&mut self, table: usize, key: Row<'a>) -> Ran<'a, Slot> {
-        self.declared
-            .slot(table, key)
-            .map_or_else(|| self.rows.look_up(table, key).map_err(Stop), Ok)
+        self.rows.look_up(table, key).map_err(Stop)
     }
 }
 
 impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
-    #[inline]
+    /// Most lists are empty, and cost no call.
+    #[inline(always)]
     fn all_true(&mut self, conditions: &'a [Expr], frame: &mut Frame<'a>) -> Ran<'a, bool> {
+        if conditions.is_empty() { Ok(true) } else { self.each_true(conditions, frame) }
+    }
+
+    #[inline(never)]
+    fn each_true(&mut self, conditions: &'a [Expr], frame: &mut Frame<'a>) -> Ran<'a, bool> {
         for condition in conditions {
             if !self.is_true(condition, frame)? {
                 return Ok(false);
@@ -210,7 +211,7 @@ impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
         {
             return Err(Stop("not_null_violation"));
         }
-        self.check(&schema.checks, Value::Row(row))
+        if schema.checks.is_empty() { Ok(()) } else { self.check(&schema.checks, Value::Row(row)) }
     }
 
     /// Writes a row that has passed its own checks, unless it breaks a unique index.

@@ -55,12 +55,8 @@ impl<'a, 'd> Declarer<'a, 'd> {
     /// Notes the indexes whose entries a change may move. Only the row knows their old values.
     #[inline]
     fn moved_entries(&mut self, table: usize, assignments: Option<&[(usize, Expr)]>) {
-        for &index in &self.program.tables[table].indexes {
-            let columns = &self.program.indexes[index].columns;
-            if assignments.is_none_or(|all| all.iter().any(|(column, _)| columns.contains(column)))
-            {
-                self.declared.add_scope(Scope::Index(index), true);
-            }
+        for index in self.program.moved_indexes(table, assignments) {
+            self.declared.add_scope(Scope::Index(index), true);
         }
     }
 }

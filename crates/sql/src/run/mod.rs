@@ -124,6 +124,13 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
         frame: &mut Frame<'a>,
     ) -> Ran<'a, Option<Row<'a>>> {
         let schema = &program.tables[query.table];
+        // Most keys are one variable that needs no conversion.
+        if let ([Expr::Variable(variable)], Access::Key) = (&query.key[..], query.access)
+            && let (Value::Int(_), Kind::Bigint) | (Value::Text(_), _) =
+                (&frame[*variable], &schema.row.fields[schema.key[0]].ty.kind)
+        {
+            return Ok(Some(self.arena.one(&frame[*variable])?));
+        }
         let columns = match query.access {
             Access::Index(index) => &program.indexes[index].columns,
             _ => &schema.key,

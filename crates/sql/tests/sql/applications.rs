@@ -8,9 +8,9 @@ use serde_json::json;
 
 use crate::memory::MemoryLedger;
 use crate::postgres::Postgres;
-use crate::{BANK, TALLYWAY};
+use crate::{BANK, TALLYWAY, engine};
 
-fn vectors(file: &str) -> String {
+pub fn vectors(file: &str) -> String {
     fs::read_to_string(format!(
         "{}/../../examples/tallyway/vectors/{file}",
         env!("CARGO_MANIFEST_DIR")
@@ -97,7 +97,9 @@ fn the_examples_agree_with_postgresql() {
         });
         events.push((stream, event.to_string()));
     }
-    let results = postgres.compare(&format!("{TALLYWAY}{OPENING}"), &events);
+    let text = format!("{TALLYWAY}{OPENING}");
+    engine::compare(&text, &events);
+    let results = postgres.compare(&text, &events);
     assert_eq!(results.len(), 10, "every rule but the first must have been met: {results:?}");
 
     let mut events = Vec::new();
@@ -116,6 +118,7 @@ fn the_examples_agree_with_postgresql() {
         });
         events.push((stream, event.to_string()));
     }
+    engine::compare(&BANK.replace("'24 hours'", "NULL"), &events);
     let results = postgres.compare(BANK, &events);
     let reasons = [
         "account_exists",

@@ -91,18 +91,6 @@ fn members_take_defaults_and_assertions_make_events_malformed() {
 }
 
 #[test]
-fn a_repeat_is_compared_by_value() {
-    let program = compile(&crate::BANK.replace("_amount amount)", "_amount numeric)")).unwrap();
-    let arena = Arena::default();
-    let bank = MemoryLedger::new(&program, &arena);
-    let hold = |amount| {
-        bank.parse("hold", &format!(r#"{{"id":"h","payer":1,"amount":{amount}}}"#)).unwrap().1
-    };
-    assert!(hold("1.5").equals(&hold(r#" "1.500""#)));
-    assert!(!hold("1.5").equals(&hold("1.51")));
-}
-
-#[test]
 fn an_event_is_too_large_just_beyond_each_limit() {
     let table =
         "CREATE TABLE t (g integer, k integer, PRIMARY KEY (g, k)); CALL ledgerline.ordered('t');";

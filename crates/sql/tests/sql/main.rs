@@ -2,6 +2,7 @@
 
 mod applications;
 mod declaring;
+mod engine;
 mod events;
 mod generator;
 mod memory;
@@ -9,5 +10,5 @@ mod postgres;
 mod random;
 mod refusals;
 
-const BANK: &str = include_str!("applications/bank.sql");
-const TALLYWAY: &str = include_str!("applications/tallyway.sql");
+const BANK: &str = include_str!("../../../../examples/sql/bank.sql");
+const TALLYWAY: &str = include_str!("../../../../examples/sql/tallyway.sql");

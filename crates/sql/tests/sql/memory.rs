@@ -64,13 +64,8 @@ impl<'a> MemoryLedger<'a> {
         let declared = &self.declare(stream, event);
         let slots = declared.keys().iter().map(|key| (key.table, key.key)).collect();
         let mut view = EventView { ledger: self, contents: self.contents.clone(), declared, slots };
-        let verdict = self.program.streams[stream].apply(
-            self.program,
-            event,
-            self.arena,
-            declared,
-            &mut view,
-        )?;
+        let verdict =
+            self.program.streams[stream].apply(self.program, event, self.arena, &mut view)?;
         self.contents = view.contents;
         Ok(verdict)
     }
@@ -167,7 +162,12 @@ impl<'a> Rows<'a> for EventView<'a, '_> {
     }
 
     fn look_up(&mut self, table: usize, key: Row<'a>) -> Result<Slot, &'static str> {
-        assert!(self.has_scope(table, key, false), "undeclared key {key:?}: {:?}", self.declared);
+        let is_named = self.slots[..self.declared.keys().len()].contains(&(table, key));
+        assert!(
+            is_named || self.has_scope(table, key, false),
+            "undeclared key {key:?}: {:?}",
+            self.declared
+        );
         if !self.slots.contains(&(table, key)) {
             self.slots.push((table, key));
         }

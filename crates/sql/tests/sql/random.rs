@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use serde_json::json;
 
-use crate::generator;
 use crate::postgres::Postgres;
+use crate::{engine, generator};
 
 #[test]
 fn random_programs_agree_with_postgresql() {
@@ -22,6 +22,7 @@ fn random_programs_agree_with_postgresql() {
         let events: Vec<_> = (0..90)
             .map(|count| (["first", "second", "third"][count % 3], generator::event(random)))
             .collect();
+        engine::compare(&text, &events);
         for (result, count) in postgres.compare(&text, &events) {
             *results.entry(result).or_default() += count;
         }

@@ -1,8 +1,8 @@
-//! Times each step of an event inside the API, on one core: Tallyway's standard mix, a bank with
-//! JSON events, text and lists in its rows, and `once_per_id`, and appends to an ordered table.
+//! Times each step of an event inside the API, on one core: Tallyway's standard mix in Rust and in SQL, a
+//! bank with JSON events, text and lists in its rows, and `once_per_id`, and appends to an ordered table.
 //!
 //! Rows are handed over ready, so storage is not part of the figures. Run it with
-//! `cargo run --release -p tallyway --example cost [tallyway|bank|statements] [ROUNDS]`.
+//! `cargo run --release -p tallyway --example cost [tallyway|sql|bank|statements] [ROUNDS]`.
 
 mod bank;
 mod payments;
@@ -60,6 +60,14 @@ fn main() {
     let is_wanted = |name| only.as_deref().is_none_or(|only| only == name);
     if is_wanted("tallyway") {
         measure(tallyway::application(), payments::case, rounds);
+    }
+    if is_wanted("sql") {
+        let text = include_str!("../../../sql/tallyway.sql");
+        measure(
+            ledgerline_sql::application("tallyway-in-sql", text).unwrap(),
+            payments::case,
+            rounds,
+        );
     }
     if is_wanted("bank") {
         measure(bank::application(), bank::case, rounds);

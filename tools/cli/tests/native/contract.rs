@@ -63,6 +63,20 @@ fn franz_go_passes_the_vectors_on_an_embedded_ledger() {
 }
 
 #[test]
+fn tallyway_in_sql_passes_the_vectors_on_a_cluster() {
+    let site = Site::new().with_example("tallyway.sql").with_cluster("--app tallyway.sql");
+    passes_the_vectors(Client::Librdkafka { is_idempotent: true }, site);
+}
+
+#[test]
+fn tallyway_in_sql_passes_the_vectors_with_the_hub() {
+    let mut site = Site::new().with_example("tallyway.sql");
+    let topics = format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1));
+    site.serve(&format!("tallyway.sql {topics} --tune scheduler=\"hub\""));
+    passes_the_vectors(Client::Librdkafka { is_idempotent: true }, site);
+}
+
+#[test]
 fn sarama_passes_the_vectors_on_a_cluster() {
     passes_the_vectors(Client::Go("sarama"), Site::cluster(""));
 }

@@ -11,5 +11,6 @@ mod pauses;
 #[path = "../../../../crates/kafka-server/tests/clients/programs.rs"]
 mod programs;
 mod proxy;
+mod sql;
 mod stage;
 mod tools;

@@ -86,6 +86,12 @@ impl Site {
         site
     }
 
+    /// With a copy of one of the applications in SQL.
+    pub fn with_example(self, file: &str) -> Site {
+        fs::copy(vectors().join("../../sql").join(file), self.path(file)).unwrap();
+        self
+    }
+
     pub fn cluster(flags: &str) -> Site {
         Site::new().with_cluster(flags)
     }

@@ -46,6 +46,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Trial {
     /// The `ledgerline` executable.
     pub binary: PathBuf,
+    /// Tallyway in SQL, if a ledger of its own is to run that.
+    pub app: Option<PathBuf>,
     /// An empty folder for everything that the trial writes, as an absolute path.
     pub dir: PathBuf,
     /// The folder of the ledger's starting tables.

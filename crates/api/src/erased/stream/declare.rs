@@ -147,7 +147,19 @@ pub struct Declaring<'a, 'r> {
     out: &'a mut Declaration,
 }
 
-impl Declaring<'_, '_> {
+impl<'a> Declaring<'a, '_> {
+    /// The application's tables and indexes.
+    #[inline]
+    pub fn tables(&self) -> &'a [TableSchema] {
+        self.tables
+    }
+
+    /// Whether a timer has fired the event.
+    #[inline]
+    pub fn is_scheduled(&self) -> bool {
+        self.firing.is_some()
+    }
+
     /// Gives the event its id, the keys that `declare` names, and the form that `pack` appends.
     #[inline]
     pub fn finish(
@@ -215,7 +227,10 @@ impl StreamSchema {
         }
         let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
         if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
-            out.add_likeness(value, repacked.as_deref(), record.key_unseen());
+            match self.logic.sameness(value) {
+                Some(same) => out.add_likeness(&same, Some(&same), None),
+                None => out.add_likeness(value, repacked.as_deref(), record.key_unseen()),
+            }
         }
     }
 

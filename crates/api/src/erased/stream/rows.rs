@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::Ending;
-use crate::erased::{CalendarTime, MAX_ROW_BYTES, Span, table_of};
+use crate::erased::{CalendarTime, MAX_ROW_BYTES, Span, TableSchema, table_of};
 use crate::outcome::{self, Reserved};
 use crate::transaction::Use;
 use crate::{Rejection, Transaction};
@@ -59,6 +59,39 @@ impl<'a> EventRows<'_, 'a> {
         Ok(index)
     }
 
+    /// The index of the key whose columns `append` writes in their compact form, if the event has that key
+    /// already. This saves hashing it for its slot.
+    #[inline]
+    pub fn position(
+        &self,
+        table: &TableSchema,
+        scratch: &mut Vec<u8>,
+        append: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<usize> {
+        scratch.clear();
+        append(scratch);
+        if let Some(order) = &table.order {
+            order.recode(scratch, 0)?;
+        }
+        self.transaction.declared.position_in(table.id(), scratch)
+    }
+
+    /// Whether the event has declared by name that it reads this key, which then need not be found.
+    #[inline]
+    pub fn is_named_for_reading(&self, index: usize) -> bool {
+        self.transaction.declared.access(index).reads
+    }
+
+    /// Fails unless the event may write one of its keys, by name or by a scope.
+    #[inline]
+    pub fn check_writable(&mut self, index: usize) -> Result<(), Rejection> {
+        if self.transaction.declared.access(index).writes {
+            return Ok(());
+        }
+        let key = self.key(index).to_vec();
+        self.find(&key, true).map(drop)
+    }
+
     /// The row of a key that has been declared or [found](Self::find) for reading, or has been written.
     #[inline]
     pub fn get(&self, index: usize) -> Option<&[u8]> {
@@ -93,6 +126,46 @@ impl<'a> EventRows<'_, 'a> {
     /// writes. It is one look-up.
     pub fn scan(&mut self, span: &Span, each: impl FnMut(&[u8], &[u8])) {
         self.transaction.scan_stored(span, each);
+    }
+
+    /// The application's tables and indexes.
+    #[inline]
+    pub fn tables(&self) -> &'a [TableSchema] {
+        self.transaction.tables
+    }
+
+    /// The stored keys of the first `count` rows whose entries in an index have this
+    /// [prefix](TableSchema::prefix_of_stored), which the event has declared it would read. It sees the
+    /// event's own writes, and is one look-up.
+    pub fn search(
+        &mut self,
+        entries: &TableSchema,
+        prefix: &[u8],
+        (is_descending, count): (bool, usize),
+    ) -> Vec<Vec<u8>> {
+        let table = entries.index().expect("only an index is searched").table();
+        let schemas = (entries, &self.transaction.tables[usize::from(table.0)]);
+        self.transaction.search_stored(schemas, prefix, (is_descending, count))
+    }
+
+    /// Counts the look-up that `work` makes as a part of the last one, on whose answer it must not depend.
+    pub fn along_with_last_look_up<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.transaction.reach.look_ups;
+        self.transaction.reach.look_ups = before.saturating_sub(1);
+        let done = work(self);
+        self.transaction.reach.look_ups = self.transaction.reach.look_ups.max(before);
+        done
+    }
+
+    /// Ends the event as applied, with the JSON object that `write` appends. That is one line, and has none
+    /// of the names of a result's own members.
+    #[inline]
+    pub fn conclude_with(mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<Ending, Rejection> {
+        self.keep_indexes();
+        self.outcome.clear();
+        write(self.outcome);
+        outcome::turn_into_applied(self.outcome, &[])?;
+        Ok(Ending { keeps_writes: true })
     }
 
     /// Ends the event as applied, with this output.

@@ -168,6 +168,38 @@ impl TableSchema {
             return Err("a unique index has one row for each value; remove sorted_by".into());
         }
         let value_columns = table.check_value::<V>(index.columns, &columns)?;
+        let definition =
+            Definition { table: table.id, columns, sorted_by, is_unique: index.is_unique };
+        let values = (value_columns, TypeId::of::<V>(), parse_value::<V> as ParseValue);
+        table.with_entries((id, index.name), definition, values)
+    }
+
+    /// An index of the columns at these positions, in a table that is defined by its columns.
+    pub(crate) fn index_of_columns(
+        &self,
+        entries: (TableId, &'static str),
+        columns: Vec<usize>,
+        is_unique: bool,
+    ) -> Result<TableSchema, String> {
+        let without_null =
+            |&at: &usize| Column::new(self.columns[at].name, self.columns[at].kind, false);
+        let value_columns = columns.iter().map(without_null).collect();
+        let parse: ParseValue = |columns, texts| {
+            let (mut cells, mut value) = (texts.iter().map(|text| Cell::Text(text)), Vec::new());
+            super::dynamic::append_cells(columns, &mut cells, &mut value).map(|()| value)
+        };
+        let definition = Definition { table: self.id, columns, sorted_by: Vec::new(), is_unique };
+        self.with_entries(entries, definition, (value_columns, self.types, parse))
+    }
+
+    /// The table that holds the entries of one of its indexes.
+    fn with_entries(
+        &self,
+        (id, name): (TableId, &'static str),
+        definition: Definition,
+        (value_columns, value_type, parse): (Vec<Column>, TypeId, ParseValue),
+    ) -> Result<TableSchema, String> {
+        let (table, Definition { columns, sorted_by, .. }) = (self, &definition);
         let coding = |&at: &usize| (at, Coding::of(&table.columns[at], &table.stored_forms[at]));
         let mut order = Vec::from_iter(sorted_by.iter().map(coding));
         if let Some(&(column, _)) = order.iter().find(|(_, coding)| coding.is_none()) {
@@ -188,24 +220,19 @@ impl TableSchema {
         let begins_with = |&count: &usize| columns.iter().copied().take(count).eq(0..count);
         let parent_columns = table.parent_columns().filter(begins_with);
         let mut entries =
-            Table::<EntryKey, Entry>::new(index.name, &["home", "value", "order"]).ordered_under(1);
+            Table::<EntryKey, Entry>::new(name, &["home", "value", "order"]).ordered_under(1);
         entries.lifetime = table.lifetime;
         let mut schema = TableSchema::new(id, entries)?;
         schema.is_system = true;
         schema.index = Some(IndexSchema {
             home_columns: parent_columns.unwrap_or(columns.len()),
             is_local: parent_columns.is_some(),
-            definition: Definition {
-                table: table.id,
-                columns,
-                sorted_by,
-                is_unique: index.is_unique,
-            },
+            definition,
             order,
             partial_order,
             value_columns,
-            value_type: TypeId::of::<V>(),
-            parse: parse_value::<V>,
+            value_type,
+            parse,
         });
         Ok(schema)
     }
@@ -330,7 +357,7 @@ impl TableSchema {
     }
 
     /// Likewise for a value's stored form, unless that is too long for an entry.
-    pub(crate) fn prefix_of_stored(&self, table: &TableSchema, value: Vec<u8>) -> Option<Vec<u8>> {
+    pub fn prefix_of_stored(&self, table: &TableSchema, value: Vec<u8>) -> Option<Vec<u8>> {
         let order = table.order.as_ref().filter(|_| self.index().is_some_and(|it| it.is_local));
         let home_bytes = order.map_or(Some(value.len()), |it| it.compact_parent_bytes(&value))?;
         let (home, rest) = value.split_at(home_bytes);

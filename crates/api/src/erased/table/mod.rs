@@ -4,6 +4,7 @@
 //! never reaches storage.
 
 mod defaults;
+pub(super) mod dynamic;
 mod export;
 mod forms;
 pub(super) mod index;
@@ -186,6 +187,7 @@ impl TableSchema {
         let mut cells = cells.into_iter();
         self.typed.encode_key(self, &mut cells, key)?;
         self.typed.encode_row(self, &mut cells, row)?;
+        self.typed.check(self, key, row)?;
         expect_end(cells, &self.columns)
     }
 
@@ -400,6 +402,15 @@ fn misfit(what: &str, schema: &TableSchema) -> RowError {
     RowError::new(format!("a stored {what} does not fit table {}", schema.name))
 }
 
+fn check_row_bytes(row: &[u8]) -> Result<(), RowError> {
+    match row.len() {
+        ..=MAX_ROW_BYTES => Ok(()),
+        bytes => Err(RowError::new(format!(
+            "the row has {bytes} bytes, and the limit is {MAX_ROW_BYTES}"
+        ))),
+    }
+}
+
 fn expect_end(mut cells: impl Iterator, columns: &[Column]) -> Result<(), RowError> {
     match cells.next() {
         None => Ok(()),
@@ -421,6 +432,10 @@ trait TypedTable: Any + Send + Sync {
         cells: Cells,
         out: &mut Vec<u8>,
     ) -> Result<(), RowError>;
+    /// Refuses a key and a row that have been encoded, for what neither shows alone.
+    fn check(&self, _: &TableSchema, _key: &[u8], _row: &[u8]) -> Result<(), RowError> {
+        Ok(())
+    }
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
     fn export(
@@ -460,12 +475,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
         let row: R = columns::read(schema.row_columns(), cells)?;
         out.clear();
         columns::append_row(&row, out)?;
-        match out.len() {
-            ..=MAX_ROW_BYTES => Ok(()),
-            bytes => Err(RowError::new(format!(
-                "the row has {bytes} bytes, and the limit is {MAX_ROW_BYTES}"
-            ))),
-        }
+        check_row_bytes(out)
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {

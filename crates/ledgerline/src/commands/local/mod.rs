@@ -10,10 +10,11 @@ mod single;
 mod up;
 mod write_back;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
+use ledgerline_config::identity::SqlFile;
 use ledgerline_local::Jars;
 
 use crate::Application;
@@ -43,6 +44,13 @@ pub enum Local {
     },
     #[command(flatten)]
     Single(single::Single),
+}
+
+/// If `dir` holds a cluster, its application's SQL, if that has any.
+pub(super) fn sql_in(dir: &Path) -> Option<Option<SqlFile>> {
+    let shape = cluster::Cluster::open(dir).ok()??.shape;
+    // The next start removes a cluster that was never created, and may name another application.
+    shape.created.then_some(shape.sql)
 }
 
 impl Local {

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_config::identity::SqlFile;
 use ledgerline_local::{Ports, Servers, port_is_free};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,9 @@ pub struct Shape {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_s3: bool,
     pub port_base: u16,
+    /// A copy of the ledger's SQL, for when its store is down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sql: Option<SqlFile>,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
     /// The HTTP and mesh ports of each log server. Once a resize has changed the usual pattern, also
@@ -187,6 +191,7 @@ impl ShapeFlags {
             no_s3: self.no_s3,
             kafka_ports: BTreeMap::new(),
             port_base: 0,
+            sql: None,
             created: false,
             ports: BTreeMap::new(),
             next: None,

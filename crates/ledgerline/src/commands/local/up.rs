@@ -4,15 +4,16 @@
 //! Every later one only repairs.
 //! Ctrl-C or SIGTERM ends the processes that this start began, and no others.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_backup::Heir;
 use ledgerline_checkpoints::{CheckpointStore, block_on};
+use ledgerline_config::identity::SqlFile;
 use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
 use ledgerline_runtime::creation::StartingPoint;
@@ -90,9 +91,9 @@ impl Up {
             }
             Some(interrupted) => {
                 interrupted.remove()?;
-                self.create(&dir, tuning)?
+                self.create(&dir, tuning, application)?
             }
-            None => self.create(&dir, tuning)?,
+            None => self.create(&dir, tuning, application)?,
         };
         println!("The cluster is up.");
         if !cluster.bootstrap().is_empty() {
@@ -161,11 +162,12 @@ impl Up {
         block_on(store.for_a_long_command().confirm_forms(application))
     }
 
-    fn create(&self, dir: &Path, tuning: Tuning) -> Result<Cluster> {
+    fn create(&self, dir: &Path, tuning: Tuning, application: &Application) -> Result<Cluster> {
         if let StartingPoint::Folder(tables) = self.origin.resolve(None)?.from {
             ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         }
         let (mut shape, _reserved_ports) = self.shape.new_shape()?;
+        shape.sql = SqlFile::of(application);
         if shape.brokers > 0 {
             Jars::locate()?.fetch()?;
         } else if !shape.no_s3
@@ -226,6 +228,15 @@ impl Up {
         // These brokers are new, so the starting tables include nothing that they hold.
         init.args(["--start", "earliest", "--fix-topics"]);
         self.origin.pass_to(&mut init);
+        let scratch =
+            cluster.shape.sql.as_ref().map(|sql| Ok::<_, io::Error>((sql, tempfile::tempdir()?)));
+        let scratch = scratch.transpose().context("can't make a temporary folder")?;
+        if let Some((sql, folder)) = &scratch {
+            let file = folder.path().join(format!("{}.sql", sql.name));
+            fs::write(&file, &sql.text)
+                .with_context(|| format!("can't write {}", file.display()))?;
+            init.arg(file);
+        }
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

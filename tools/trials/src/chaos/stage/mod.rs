@@ -278,7 +278,7 @@ impl Stage {
     /// Kills `init` ever later, until one run ends by itself. Each must resume what the last left.
     fn init(&self) -> Result<()> {
         let mut init = Command::new(&self.trial.binary);
-        init.args(["init", "--config"]).arg(self.config_file());
+        init.args(["init", "--config"]).arg(self.config_file()).args(&self.trial.app);
         init.arg("--from").arg(&self.trial.tables).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut time = Duration::from_millis(20 + self.trial.seed % 20);
         let output = loop {

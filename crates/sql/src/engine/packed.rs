@@ -1,0 +1,91 @@
+//! An event's arguments on their way from its sequencer to its executor. Each value is a tag and then its
+//! stored form, so that the executor need not parse JSON or check domains again.
+
+use ledgerline_api::erased::{append_stored, take_stored};
+
+use crate::{Arena, Row, Value};
+
+const NULL: u8 = 0;
+const BOOL: u8 = 1;
+const INT: u8 = 2;
+const NUMERIC: u8 = 3;
+const LONG_NUMERIC: u8 = 4;
+const TEXT: u8 = 5;
+const UUID: u8 = 6;
+const TIME: u8 = 7;
+const ROW: u8 = 8;
+const ARRAY: u8 = 9;
+
+#[inline]
+pub(super) fn pack(values: &[Value], out: &mut Vec<u8>) {
+    append_stored(&values.len(), out);
+    for value in values {
+        match value {
+            Value::Int(value) => append_stored(&(INT, value), out),
+            Value::Text(text) => append_stored(&(TEXT, text), out),
+            Value::Null | Value::Unknown => out.push(NULL),
+            _ => pack_rarer(value, out),
+        }
+    }
+}
+
+#[inline(never)]
+fn pack_rarer(value: &Value, out: &mut Vec<u8>) {
+    match value {
+        Value::Bool(value) => append_stored(&(BOOL, value), out),
+        Value::Numeric(units, scale) => {
+            append_stored(&(NUMERIC, i128::from_le_bytes(*units), scale), out);
+        }
+        Value::LongNumeric(units, scale) => append_stored(&(LONG_NUMERIC, units, scale), out),
+        Value::Uuid(uuid) => append_stored(&(UUID, uuid), out),
+        Value::Time(time) => append_stored(&(TIME, time), out),
+        Value::Row(items) | Value::Array(items) => {
+            out.push(if matches!(value, Value::Row(_)) { ROW } else { ARRAY });
+            pack(items, out);
+        }
+        _ => unreachable!("the commoner values are packed first"),
+    }
+}
+
+pub(super) fn unpack<'a>(bytes: &mut &'a [u8], arena: &'a Arena) -> Option<Row<'a>> {
+    let count = take_stored(bytes).filter(|&count| count <= bytes.len())?;
+    let values = arena.nulls(count).ok()?;
+    for value in values.iter_mut() {
+        *value = match *bytes.split_off_first()? {
+            NULL => continue,
+            INT => Value::Int(take_stored(bytes)?),
+            TEXT => Value::Text(take_stored(bytes)?),
+            BOOL => Value::Bool(take_stored(bytes)?),
+            NUMERIC => {
+                Value::Numeric(take_stored::<i128>(bytes)?.to_le_bytes(), take_stored(bytes)?)
+            }
+            LONG_NUMERIC => Value::LongNumeric(take_stored(bytes)?, take_stored(bytes)?),
+            UUID => Value::Uuid(take_stored(bytes)?),
+            TIME => Value::Time(take_stored(bytes)?),
+            ROW => Value::Row(unpack(bytes, arena)?),
+            ARRAY => Value::Array(unpack(bytes, arena)?),
+            _ => return None,
+        };
+    }
+    Some(values)
+}
+
+/// Appends bytes that two events share only if their arguments are equal in value, as `1.0` and `1.00` are.
+/// The rows that remember ids hash these, so they never change.
+pub(super) fn pack_by_value(values: &[Value], out: &mut Vec<u8>) {
+    append_stored(&values.len(), out);
+    for value in values {
+        match value {
+            Value::Row(items) | Value::Array(items) => {
+                out.push(ROW);
+                pack_by_value(items, out);
+            }
+            Value::Numeric(_, scale) | Value::LongNumeric(_, scale) => {
+                let text = value.to_string();
+                let shortest = text.trim_end_matches('0').trim_end_matches('.');
+                append_stored(&(NUMERIC, if *scale == 0 { &text } else { shortest }), out);
+            }
+            _ => pack(std::slice::from_ref(value), out),
+        }
+    }
+}

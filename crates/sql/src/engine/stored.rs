@@ -1,0 +1,262 @@
+//! Rows as the engine stores them: the key's columns, and then the others, each in the engine's own form.
+//! A column that may be NULL begins with a flag. So does each element of an array, and each field.
+
+use std::sync::Arc;
+
+use ledgerline_api::erased::{
+    self, ColumnKind, RowError, TableDefinition, TableId, append_stored, take_stored,
+};
+
+use crate::numeric::Numeric;
+use crate::outcome::{Ran, Stop};
+use crate::value::YEARS;
+use crate::{Arena, Kind, Row, TableSchema, Type, Value, run};
+
+const UNREADABLE: Stop = Stop("encoding_failed");
+
+pub(super) struct StoredTable {
+    pub id: TableId,
+    /// The columns in the engine's order, which begins with the key's.
+    order: Vec<usize>,
+}
+
+impl StoredTable {
+    pub fn new(id: TableId, table: &TableSchema) -> StoredTable {
+        let others = (0..table.row.fields.len()).filter(|column| !table.key.contains(column));
+        StoredTable { id, order: table.key.iter().copied().chain(others).collect() }
+    }
+
+    pub fn position_of(&self, column: usize) -> usize {
+        self.order.iter().position(|&other| other == column).expect("every column has a place")
+    }
+
+    pub fn definition(&'static self, table: &'static TableSchema) -> TableDefinition {
+        let columns = self.order.iter().map(|&column| &table.row.fields[column]);
+        TableDefinition {
+            name: &table.row.name,
+            columns: columns.map(|each| column(&each.name, &each.ty, !each.not_null)).collect(),
+            key_columns: table.key.len(),
+            parent_columns: table.parent_columns,
+            check: Arc::new(move |key, row| self.check_loaded(table, key, row)),
+        }
+    }
+
+    /// Appends all but the key.
+    #[inline]
+    pub fn append_row(&self, table: &TableSchema, row: Row, out: &mut Vec<u8>) {
+        let others = &self.order[table.key.len()..];
+        if others.is_empty() {
+            out.push(0);
+        }
+        for &column in others {
+            let field = &table.row.fields[column];
+            append_value(&row[column], (&field.ty, !field.not_null), out);
+        }
+    }
+
+    /// The row with this key and these other columns.
+    #[inline]
+    pub fn read_row<'a>(
+        &self,
+        table: &TableSchema,
+        (key, others): (&[Value<'a>], &[u8]),
+        arena: &'a Arena,
+    ) -> Ran<'static, Row<'a>> {
+        let row = arena.nulls(self.order.len())?;
+        for (&column, value) in self.order.iter().zip(key) {
+            row[column] = *value;
+        }
+        // Text borrows from these bytes, and the engine's may move when the event writes.
+        let mut bytes = arena.bytes(others)?;
+        for &column in &self.order[key.len()..] {
+            let field = &table.row.fields[column];
+            take_value(&mut row[column], (&field.ty, !field.not_null), &mut bytes, arena)?;
+        }
+        Ok(row)
+    }
+
+    /// A row from a file must be one that an `INSERT` could have made.
+    fn check_loaded(
+        &self,
+        table: &'static TableSchema,
+        key: &[u8],
+        others: &[u8],
+    ) -> Result<(), RowError> {
+        let arena = Arena::default();
+        let broken =
+            |column, stop: Stop| RowError { column, problem: format!("it breaks {}", stop.0) };
+        let row = read_key(table, key, &arena)
+            .and_then(|key| self.read_row(table, (key, others), &arena));
+        let row = row.map_err(|stop| broken(None, stop))?;
+        for (value, field) in row.iter().zip(&table.row.fields) {
+            check_value(*value, &field.ty, &arena)
+                .map_err(|stop| broken(Some(&field.name), stop))?;
+        }
+        run::check(&table.checks, Value::Row(row), &arena).map_err(|stop| broken(None, stop))
+    }
+}
+
+fn column(name: &'static str, ty: &'static Type, nullable: bool) -> erased::Column {
+    let kind = match &ty.kind {
+        Kind::Boolean => ColumnKind::Bool,
+        Kind::Integer | Kind::Bigint => ColumnKind::I64,
+        Kind::Numeric(Some((_, scale))) => ColumnKind::Decimal(*scale),
+        Kind::Text => ColumnKind::Text,
+        Kind::Uuid => ColumnKind::Uuid,
+        Kind::Time => ColumnKind::Timestamp,
+        Kind::Array(element) => {
+            ColumnKind::List(Box::leak(column("element", element, true).into()))
+        }
+        Kind::Row(composite) => {
+            let fields = composite.fields.iter().map(|field| column(&field.name, &field.ty, true));
+            ColumnKind::Struct(Vec::from_iter(fields).leak())
+        }
+        Kind::Numeric(None) | Kind::Literal => unreachable!("no column has the type {ty}"),
+    };
+    erased::Column::new(name, kind, nullable)
+}
+
+fn check_value<'a>(value: Value<'a>, ty: &'a Type, arena: &'a Arena) -> Ran<'a, ()> {
+    match (value, &ty.kind) {
+        (Value::Int(value), Kind::Integer) if i32::try_from(value).is_err() => {
+            return Err(Stop("the range of integer"));
+        }
+        (Value::Numeric(..), &Kind::Numeric(Some((precision, scale))))
+            if Numeric::of(&value)
+                .is_none_or(|number| number.fitted(precision, scale).is_err()) =>
+        {
+            return Err(Stop("its precision"));
+        }
+        (Value::Text(text), _) if text.contains('\0') => return Err(Stop("the ban on U+0000")),
+        (Value::Time(time), _) if !YEARS.contains(&time) => {
+            return Err(Stop("the range of years, 1 to 9999"));
+        }
+        (Value::Array(elements), Kind::Array(element)) => {
+            elements.iter().try_for_each(|value| check_value(*value, element, arena))?;
+        }
+        (Value::Row(values), Kind::Row(composite)) => {
+            let mut fields = values.iter().zip(&composite.fields);
+            fields.try_for_each(|(value, field)| check_value(*value, &field.ty, arena))?;
+        }
+        _ => {}
+    }
+    ty.domain.as_ref().map_or(Ok(()), |domain| run::check(&domain.checks, value, arena))
+}
+
+/// Appends the columns of a key or of an index's value, or the first of them. None is NULL.
+#[inline]
+pub(super) fn append_key(key: &[Value], out: &mut Vec<u8>) {
+    key.iter().for_each(|value| append_scalar(value, out));
+}
+
+/// Reads what [`append_key`] has written of a whole key.
+pub(super) fn read_key<'a>(
+    table: &TableSchema,
+    key: &[u8],
+    arena: &'a Arena,
+) -> Ran<'static, Row<'a>> {
+    let values = arena.nulls(table.key.len())?;
+    let mut bytes = arena.bytes(key)?;
+    for (value, &column) in values.iter_mut().zip(&table.key) {
+        take_value(value, (&table.row.fields[column].ty, false), &mut bytes, arena)?;
+    }
+    Ok(values)
+}
+
+#[inline(always)]
+fn append_scalar(value: &Value, out: &mut Vec<u8>) {
+    match value {
+        Value::Int(value) | Value::Time(value) => append_stored(value, out),
+        Value::Text(text) => append_stored(text, out),
+        Value::Bool(value) => append_stored(value, out),
+        Value::Numeric(units, _) => append_stored(&i128::from_le_bytes(*units), out),
+        Value::Uuid(uuid) => append_stored(uuid, out),
+        _ => unreachable!("{value:?} is not stored"),
+    }
+}
+
+#[inline(always)]
+fn append_value(value: &Value, (ty, nullable): (&Type, bool), out: &mut Vec<u8>) {
+    if nullable {
+        out.push(u8::from(!value.is_null()));
+    }
+    match (value, &ty.kind) {
+        (Value::Int(_), Kind::Integer | Kind::Bigint) | (Value::Text(_), Kind::Text) => {
+            append_scalar(value, out);
+        }
+        (Value::Null, _) if nullable => {}
+        _ => append_rarer(value, ty, out),
+    }
+}
+
+#[inline(never)]
+fn append_rarer(value: &Value, ty: &Type, out: &mut Vec<u8>) {
+    match (value, &ty.kind) {
+        (Value::Array(elements), Kind::Array(element)) => {
+            append_stored(&elements.len(), out);
+            elements.iter().for_each(|value| append_value(value, (element, true), out));
+        }
+        (Value::Row(values), Kind::Row(composite)) => {
+            for (value, field) in values.iter().zip(&composite.fields) {
+                append_value(value, (&field.ty, true), out);
+            }
+        }
+        (Value::Numeric(_, scale), Kind::Numeric(Some((_, own)))) if *scale == u16::from(*own) => {
+            append_scalar(value, out);
+        }
+        (Value::Bool(_), Kind::Boolean)
+        | (Value::Uuid(_), Kind::Uuid)
+        | (Value::Time(_), Kind::Time) => {
+            append_scalar(value, out);
+        }
+        _ => unreachable!("the compiler has converted {value:?} to {ty}"),
+    }
+}
+
+/// Leaves `value` as it is if the stored one is NULL.
+#[inline(always)]
+fn take_value<'a>(
+    value: &mut Value<'a>,
+    (ty, nullable): (&Type, bool),
+    bytes: &mut &'a [u8],
+    arena: &'a Arena,
+) -> Ran<'static, ()> {
+    if nullable && !take_stored::<bool>(bytes).ok_or(UNREADABLE)? {
+        return Ok(());
+    }
+    *value = match &ty.kind {
+        Kind::Integer | Kind::Bigint => Value::Int(take_stored(bytes).ok_or(UNREADABLE)?),
+        Kind::Text => Value::Text(take_stored(bytes).ok_or(UNREADABLE)?),
+        _ => take_rarer(ty, bytes, arena)?,
+    };
+    Ok(())
+}
+
+#[inline(never)]
+fn take_rarer<'a>(ty: &Type, bytes: &mut &'a [u8], arena: &'a Arena) -> Ran<'static, Value<'a>> {
+    let value = match &ty.kind {
+        Kind::Boolean => take_stored(bytes).map(Value::Bool),
+        Kind::Uuid => take_stored(bytes).map(Value::Uuid),
+        Kind::Time => take_stored(bytes).map(Value::Time),
+        &Kind::Numeric(Some((_, scale))) => {
+            take_stored(bytes).map(|units: i128| Value::Numeric(units.to_le_bytes(), scale.into()))
+        }
+        Kind::Array(element) => {
+            let count = take_stored(bytes).filter(|&count| count <= bytes.len());
+            let elements = arena.nulls(count.ok_or(UNREADABLE)?)?;
+            for value in elements.iter_mut() {
+                take_value(value, (element, true), bytes, arena)?;
+            }
+            Some(Value::Array(elements))
+        }
+        Kind::Row(composite) => {
+            let values = arena.nulls(composite.fields.len())?;
+            for (value, field) in values.iter_mut().zip(&composite.fields) {
+                take_value(value, (&field.ty, true), bytes, arena)?;
+            }
+            Some(Value::Row(values))
+        }
+        _ => None,
+    };
+    value.ok_or(UNREADABLE)
+}

@@ -1,0 +1,294 @@
+//! Programs as applications of the engine: with stored rows, its indexes, its timers and its limits.
+
+use std::time::Duration;
+
+use ledgerline_api::{Harness, Output};
+use ledgerline_sql::{Arena, Value, application, compile};
+use serde_json::{Value as Json, json};
+
+use crate::applications::vectors;
+use crate::memory::MemoryLedger;
+use crate::{BANK, TALLYWAY};
+
+fn harness(text: &str) -> Harness {
+    Harness::new(application("test", text).unwrap_or_else(|mistake| panic!("{mistake}\n{text}")))
+}
+
+/// Runs events in the engine and in the ledger in memory, which other tests compare with PostgreSQL.
+/// Results, tables, records and timers must agree. Returns the results.
+pub fn compare(text: &str, events: &[(&str, String)]) -> Vec<Json> {
+    let program = compile(text).unwrap();
+    let arena = Arena::default();
+    let mut model = MemoryLedger::new(&program, &arena);
+    let mut engine = harness(text);
+    model.now_millis = engine.now().unix_millis();
+    let results = events.iter().map(|(stream, event)| {
+        let mut result = engine.send(stream, event);
+        result.as_object_mut().unwrap().remove("id");
+        let expected = model.post(stream, event);
+        let mut wanted = match (expected.strip_prefix("applied "), expected.split_once(": ")) {
+            (Some(outputs), _) => serde_json::from_str(outputs).unwrap(),
+            (None, Some((reason, detail))) => json!({"reason": reason, "detail": detail}),
+            (None, None) => json!({"reason": expected}),
+        };
+        wanted["status"] =
+            json!(if expected.starts_with("applied ") { "applied" } else { "rejected" });
+        assert_eq!(result, wanted, "{text}\n{stream} {event}");
+        result
+    });
+    let results = results.collect();
+    for (table, rows) in program.tables.iter().zip(&model.contents.tables) {
+        let json = |row: &&[Value]| {
+            let mut json = Vec::new();
+            table.write_json(row, &mut json);
+            String::from_utf8(json).unwrap()
+        };
+        if table.output_partitions.is_some() {
+            let emitted = engine.take_emitted(Output::<()>::new(table.row.name.clone().leak()));
+            let emitted = emitted
+                .into_iter()
+                .map(|record| (record.key, String::from_utf8(record.value).unwrap()));
+            assert!(emitted.eq(rows.iter().map(|row| (row[0].to_string(), json(row)))), "{text}");
+            continue;
+        }
+        let others = (0..table.row.fields.len()).filter(|column| !table.key.contains(column));
+        let order = Vec::from_iter(table.key.iter().copied().chain(others));
+        let line = |row: &&[Value]| {
+            let json: Json = serde_json::from_str(&json(row)).unwrap();
+            let field = |&column: &usize| match row[column] {
+                Value::Row(_) | Value::Array(_) => {
+                    unordered(&json[&table.row.fields[column].name].to_string())
+                }
+                scalar => unordered(&scalar.to_string()),
+            };
+            unordered(&Vec::from_iter(order.iter().map(field)).join(","))
+        };
+        let mut expected = Vec::from_iter(rows.iter().map(line));
+        let mut found =
+            Vec::from_iter(engine.to_csv(&table.row.name).lines().skip(1).map(unordered));
+        expected.sort();
+        found.sort();
+        assert_eq!(found, expected, "{text}");
+    }
+    for (number, stream) in
+        program.streams.iter().enumerate().filter(|(_, stream)| stream.has_timers)
+    {
+        let timers = model.contents.timers.iter().filter(|((of, _), _)| *of == number);
+        let timers = timers.map(|((_, name), (due, event))| {
+            format!("{name},1,{},{event}", u64::try_from(*due).unwrap_or(0).div_ceil(1000))
+        });
+        let mut expected = Vec::from_iter(timers);
+        expected.sort();
+        let found = engine.to_csv(&format!("{}_timers", stream.name));
+        assert_eq!(Vec::from_iter(found.lines().skip(1)), expected, "{text}");
+    }
+    results
+}
+
+/// A line with the members of each object sorted, since `serde_json` may reorder those.
+fn unordered(line: &str) -> String {
+    let parts = line.split(['{', '}']).enumerate().map(|(number, part)| {
+        let mut members = Vec::from_iter(part.split(','));
+        if number % 2 == 1 {
+            members.sort_unstable();
+        }
+        members.join(",") + ["{", "}"][number % 2]
+    });
+    let mut line = String::from_iter(parts);
+    line.pop();
+    line
+}
+
+#[test]
+fn tallyway_passes_its_contracts_vectors_in_the_engine() {
+    let mut ledger = harness(TALLYWAY);
+    let tables = ["wallets", "merchants", "limits", "fx_positions", "entries"];
+    for table in tables {
+        ledger.load_csv(table, &vectors(&format!("genesis/{table}.csv"))).unwrap();
+    }
+    for line in vectors("events.jsonl").lines() {
+        let vector: Json = serde_json::from_str(line).unwrap();
+        let mut result =
+            ledger.send(vector["topic"].as_str().unwrap(), vector["value"].as_str().unwrap_or(""));
+        result.as_object_mut().unwrap().retain(|name, _| name != "detail" && name != "id");
+        assert_eq!(result, vector["expect"], "{line}");
+    }
+    for table in tables {
+        let expected = vectors(&format!("final/{table}.csv"));
+        let mut expected = Vec::from_iter(expected.lines());
+        expected[1..].sort_unstable();
+        assert_eq!(Vec::from_iter(ledger.to_csv(table).lines()), expected);
+    }
+}
+
+#[test]
+fn a_repeat_is_compared_by_value() {
+    let mut bank = harness(&BANK.replace("_amount amount)", "_amount numeric DEFAULT NULL)"));
+    bank.send("open_account", r#"{"account":1,"email":"ada@example.com","deposit":"100"}"#);
+    let mut hold = |id, rest| bank.send("hold", format!(r#"{{"id":"{id}","payer":1{rest}}}"#));
+    assert_eq!(hold("h", r#","amount":10"#), json!({"id": "h", "status": "applied"}));
+    for same in [r#","amount":"10.00""#, r#","amount":10.0,"unread":true"#] {
+        assert_eq!(hold("h", same), json!({"id": "h", "status": "applied", "repeat": true}));
+    }
+    let reused = |id| json!({"id": id, "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true});
+    assert_eq!(hold("h", r#","amount":1"#), reused("h"));
+    // For a Rust application, zero and absent are alike.
+    assert_eq!(hold("none", "")["reason"], "not_null_violation");
+    assert_eq!(hold("none", r#","amount":0"#), reused("none"));
+}
+
+#[test]
+fn a_timer_fires_its_stream_as_scheduled() {
+    let text = BANK.replace(
+        "coalesce(_payee, h.payer), h.amount, _hold",
+        "h.payer, h.amount, CASE WHEN ledgerline.is_scheduled() THEN 'lapsed' END",
+    );
+    let mut bank = harness(&text);
+    bank.send("open_account", r#"{"account":1,"email":"ada@example.com","deposit":"100"}"#);
+    bank.send("hold", r#"{"id":"~h","payer":1,"amount":30}"#);
+    assert!(bank.pass_time(Duration::from_secs(7 * 86_400 - 1)).is_empty());
+    assert_eq!(bank.pass_time(Duration::from_secs(1)), [json!({"status": "applied"})]);
+    assert!(bank.to_csv("statements").ends_with("1,3,2030-01-08T00:00:00Z,30.00,lapsed\n"));
+    assert_eq!(bank.to_csv("end_hold_timers").lines().count(), 1);
+}
+
+const SCANS: &str = "
+CREATE TABLE t (tag integer, k numeric(6,1), g text, PRIMARY KEY (g, k));
+CALL ledgerline.ordered('t');
+CREATE INDEX by_tag ON t (tag);
+CREATE TABLE words (g integer, word text, PRIMARY KEY (g, word));
+CALL ledgerline.ordered('words');
+CREATE PROCEDURE fill(_first integer, _last integer) LANGUAGE plpgsql AS $$
+BEGIN
+    FOR i IN _first.._last LOOP INSERT INTO t VALUES (1, i * 0.5, 'g'); END LOOP;
+END $$;
+CREATE PROCEDURE total(_low numeric, _high numeric, OUT _closed numeric, OUT _open numeric, OUT _tagged bigint)
+LANGUAGE plpgsql AS $$
+BEGIN
+    SELECT sum(k * k + k) INTO _closed FROM t WHERE g = 'g' AND k >= _low AND k <= _high;
+    SELECT sum(k * k + k) INTO _open FROM t WHERE g = 'g' AND k > _low AND k < _high;
+    SELECT count(*) INTO _tagged FROM t WHERE tag = 1;
+END $$;
+CREATE PROCEDURE word(_word text, _keep boolean, OUT _known boolean, OUT _next text, OUT _last text) LANGUAGE plpgsql AS $$
+BEGIN
+    _known := EXISTS (SELECT 1 FROM words WHERE g = 1 AND word = _word);
+    SELECT word INTO _next FROM words WHERE g = 1 AND word > _word ORDER BY word;
+    SELECT word INTO _last FROM words WHERE g = 1 AND word <= _word ORDER BY word DESC;
+    IF _keep THEN INSERT INTO words VALUES (1, _word); END IF;
+END $$;
+CALL ledgerline.stream('fill');
+CALL ledgerline.stream('total');
+CALL ledgerline.stream('word');";
+
+#[test]
+fn scans_agree_with_the_model_at_every_length_and_bound() {
+    let huge = "9".repeat(50);
+    let bounds = [
+        format!("-{huge}"),
+        "-1.04".into(),
+        "-1".into(),
+        "0.45".into(),
+        "3.50".into(),
+        "3.51".into(),
+        huge,
+    ];
+    let mut events = Vec::new();
+    for (first, last) in [(-7, 7), (8, 8), (9, 9), (10, 992), (993, 993)] {
+        events.push(("fill", json!({"first": first, "last": last}).to_string()));
+        let pairs = bounds.iter().flat_map(|low| bounds.iter().map(move |high| (low, high)));
+        let pairs = pairs.step_by(if last > 100 { 6 } else { 1 });
+        events.extend(
+            pairs.map(|(low, high)| ("total", json!({"low": low, "high": high}).to_string())),
+        );
+    }
+    for (word, keep) in
+        [("a", true), ("b", true), (&"a".repeat(1000), true), (&"a".repeat(3000), false)]
+    {
+        events.push(("word", json!({"word": word, "keep": keep}).to_string()));
+    }
+    let results = compare(SCANS, &events);
+    assert!(results.iter().any(|result| result["tagged"] == 1000));
+    assert!(results.iter().any(|result| result["reason"] == "too_large"));
+    let long = json!({"word": "a".repeat(3000), "keep": true}).to_string();
+    assert_eq!(harness(SCANS).send("word", long)["reason"], "too_large");
+}
+
+#[test]
+fn a_statement_counts_as_at_most_four_look_ups() {
+    let mut ledger = harness(
+        "CREATE TABLE t (k integer PRIMARY KEY, a integer UNIQUE, b integer UNIQUE, c integer UNIQUE, d integer UNIQUE);
+         CREATE PROCEDURE add(_k integer) LANGUAGE plpgsql AS $$
+         BEGIN INSERT INTO t VALUES (_k, _k, _k, _k, _k); END $$;
+         CREATE PROCEDURE shift(_count integer) LANGUAGE plpgsql AS $$
+         BEGIN FOR i IN 1.._count LOOP UPDATE t SET a = -i, b = -i, c = -i, d = -i WHERE a = i; END LOOP; END $$;
+         CALL ledgerline.stream('add');
+         CALL ledgerline.stream('shift');",
+    );
+    (1..=30).for_each(|key| drop(ledger.send("add", json!({"k": key}).to_string())));
+    assert_eq!(ledger.send("shift", r#"{"count":30}"#)["reason"], "too_many_look_ups");
+    assert_eq!(ledger.send("shift", r#"{"count":25}"#)["status"], "applied");
+}
+
+#[test]
+fn a_starting_row_must_be_one_that_an_insert_could_make() {
+    let text = "
+        CREATE DOMAIN code AS text CHECK (VALUE ~ '^[A-Z]+$');
+        CREATE TABLE t (n integer, k code PRIMARY KEY, m numeric(3,1) NOT NULL CHECK (m > n), l integer[]);
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN NULL; END $$;
+        CALL ledgerline.stream('p');";
+    let load = |row: &str| {
+        harness(text).load_csv("t", &format!("k,n,m,l\n{row}\n")).map_err(|error| error.to_string())
+    };
+    assert_eq!([load("A,1,2.5,[7]"), load("A,,2,")], [Ok(()), Ok(())]);
+    for (row, problem) in [
+        ("a,1,2,", "column k: it breaks code_check"),
+        ("A,3000000000,2,", "column n: it breaks the range of integer"),
+        ("A,1,100,", "column m: it breaks its precision"),
+        ("A,1,2.55,", "column m: expected a plain number"),
+        ("A,1,,", "column m: expected a plain number"),
+        ("A,1,2,[3000000000]", "column l: it breaks the range of integer"),
+        ("A,2,2,", "it breaks t_check"),
+    ] {
+        assert!(load(row).is_err_and(|error| error.starts_with(problem)), "{row}: {:?}", load(row));
+    }
+}
+
+#[test]
+fn what_the_engine_cannot_hold_is_refused_with_its_line() {
+    let procedure = "CREATE PROCEDURE p(_id text) LANGUAGE plpgsql AS $$ BEGIN NULL; END $$;";
+    let many = String::from_iter(
+        (0..257).map(|number| format!("CREATE TABLE t{number} (k integer PRIMARY KEY);\n")),
+    );
+    for (text, refusal) in [
+        ("", "1: unsupported: make a procedure a stream"),
+        ("CREATE TABLE t (\"a b\" integer PRIMARY KEY);", "2: unsupported: spell a b"),
+        ("CALL ledgerline.stream('p', partitions => 5000);", "2: unsupported: give p at most 4096"),
+        (
+            "CREATE TABLE p (k text NOT NULL);\nCALL ledgerline.output('p');\nCALL ledgerline.stream('p');",
+            "2: ambiguous_name",
+        ),
+        (
+            "CREATE TABLE p_outcomes (k text PRIMARY KEY);\nCALL ledgerline.stream('p', once_per_id => '1 hour');",
+            "3: ambiguous_name",
+        ),
+        (&many, "258: unsupported: use at most 256 tables"),
+    ] {
+        let refused =
+            application("test", &format!("{procedure}\n{text}")).err().unwrap().to_string();
+        assert!(refused.starts_with(refusal), "{refused}");
+    }
+}
+
+#[test]
+fn an_author_is_told_which_streams_take_scopes() {
+    let described = compile(BANK).unwrap().describe_keys();
+    let (others, end_hold) = described.split_once("stream end_hold\n").unwrap();
+    assert!(others.contains(
+        "stream transfer\n  keys: accounts\n  scopes of parents: statements\n  outputs: notices\n"
+    ));
+    assert!(!others.contains("whole"), "{others}");
+    assert!(
+        end_hold.starts_with("  keys: holds\n  scopes of whole tables: accounts, statements\n"),
+        "{end_hold}"
+    );
+}

@@ -126,7 +126,7 @@ pub struct RowWrite<'a> {
     pub is_named: bool,
 }
 
-/// See the [module](self). A frame may move between threads, and keeps its memory when it is reused.
+/// Events and their rows, applied in order. A frame may move between threads, and keeps its memory when it is reused.
 pub struct Frame {
     application: Arc<Application>,
     settings: FrameSettings,

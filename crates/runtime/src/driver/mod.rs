@@ -45,8 +45,8 @@ const INPUTS_PER_POLL: usize = 32;
 /// A fetch of this many bytes means that rows are large, since a fetch has about a thousand keys at
 /// most.
 const LARGE_FETCH_BYTES: usize = 2 << 20;
-/// The jobs of a few epochs can keep no more threads busy.
-const MOST_JOBS_OF_THE_HUB: usize = 24;
+/// The hub runs so many jobs at once for each executor that the memory allows, and so up to 24.
+const HUB_JOBS_PER_EXECUTOR: usize = 3;
 /// While the replica waits for room, it answers questions this often.
 const ROOM_POLL: Duration = Duration::from_millis(20);
 /// It tries a disk that has refused writes this often.
@@ -120,7 +120,8 @@ impl Workers {
             }
             Ok(Some(Input::Fetched(fetched)))
         };
-        let most_jobs = if scheduler == Scheduler::Hub { MOST_JOBS_OF_THE_HUB } else { 8 };
+        let most_jobs =
+            if scheduler == Scheduler::Hub { HUB_JOBS_PER_EXECUTOR * executors } else { 8 };
         Ok(Workers {
             urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
             large_jobs: Pool::start("large-job", cores.min(executors), inputs, run.clone())?,

@@ -91,6 +91,17 @@ The last run had a load of 75, and the others 130 to 140, so the rounds say more
 - With tiny limits, reads and searches that were going to be deferred still took their rounds, and their retries then choked the ledger.
 - A round woke all 16 ranges, so it nearly always waited for a late job.
 - An epoch closed while rows that it had withheld were still being fetched.
+- With tiny limits, a lone node's hub answered about one read an epoch, and retries stalled the ledger (`simulate 114 --one-node --indexes --hub`).
+  It had one executor's share for reads, where the planner has four executors. Now it has four shares. That seed then takes 165 simulated seconds, and 132 on the planner.
+
+## The other suites, with the hub as the default for a moment
+
+| suite | result |
+| --- | --- |
+| `heavy`, embedded | 4 of 9 exceeded their memory at first. All pass since large rows are not kept for the window, fewer epochs are lent while rows are large, and little memory means fewer jobs at once. |
+| `poison`, embedded | 14 of 15. The other needs two events of one epoch to hang on two threads, which only the planner's executors ensure. |
+| `checks/old-ledgers` | Tallyway's archives of 0.2.0 and `61cd04c` pass. The run was cut short, and the other applications were not built. |
+| `heavy` and `poison` on clusters | not run |
 
 ## What is missing
 

@@ -174,7 +174,7 @@ impl Owner {
             let rows = shard.rows.take(home.id).expect("rows travel only with their lender");
             group.push(Travelling { index, lender, rows });
             group_rows += pending_rows;
-            if group_rows >= rows_per_job {
+            if group_rows > rows_per_job {
                 spawn(std::mem::take(&mut group), shard);
                 (group_rows, has_spawned) = (0, true);
             }
@@ -183,7 +183,7 @@ impl Owner {
             return Ok(has_spawned);
         }
         // So little is done in less time than it takes to wake a thread for it.
-        if group_rows < rows_per_job / 4 {
+        if group_rows <= rows_per_job / 4 {
             work(&mut group)?;
             self.handle_back(group, mail, shard)?;
         } else {

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Frame, LookUps, Progress, Slot, Span, TableId, table_of};
-use ledgerline_protocol::Scan;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{LEAST_EXECUTORS, Scan};
 
 use super::calls;
 use super::facts::Facts;
@@ -45,6 +45,8 @@ pub(super) struct Runner {
     read_ends: Vec<usize>,
     /// What the reads that were answered have taken, also in earlier frames of the epoch.
     pub read_bytes: usize,
+    /// What they may take before large ones are deferred.
+    read_share: usize,
     /// The size of the rows that it has been given.
     pub lent_bytes: usize,
     /// A frame that has held more is not used again.
@@ -86,10 +88,18 @@ impl Runner {
             read_outcomes: Vec::new(),
             read_ends: Vec::new(),
             read_bytes: 0,
+            read_share: setup.layout.limits.read_bytes,
             lent_bytes: 0,
             spare_bytes: (setup.batch_share_bytes() / 4)
                 .max(4 * setup.layout.limits.small_row_bytes * facts.keys),
         }
+    }
+
+    /// One for the hub. All reads of an epoch may come to it, so it has the shares of several executors.
+    pub fn for_hub(setup: &Setup, facts: Facts, spares: &SpareFrames) -> Runner {
+        let mut runner = Runner::new(setup, facts, spares);
+        runner.read_share = runner.read_share.saturating_mul(LEAST_EXECUTORS.into());
+        runner
     }
 
     #[inline]
@@ -215,7 +225,7 @@ impl Runner {
             }
         }
         match scopes.filter(|it| progress == Progress::Missed && it.may_scout()) {
-            Some(_) if self.defers_reads(setup) => {}
+            Some(_) if self.defers_reads() => {}
             Some(scopes) => {
                 scopes.with_look_ups(|rows, goes_on| self.scout_searches(rows, goes_on))?
             }
@@ -249,8 +259,8 @@ impl Runner {
     }
 
     /// Whether the reads that were answered have taken the epoch's share, so that only small ones still are.
-    pub fn defers_reads(&self, setup: &Setup) -> bool {
-        self.read_bytes >= setup.layout.limits.read_bytes
+    pub fn defers_reads(&self) -> bool {
+        self.read_bytes >= self.read_share
     }
 
     /// Lets the next transaction do without its rows: an event is rejected as too large, and a read deferred.
@@ -268,11 +278,8 @@ impl Runner {
         looked_up: Option<&dyn LookUps>,
         setup: &Setup,
     ) -> Result<Progress, Malformed> {
-        let most_bytes = if self.defers_reads(setup) {
-            setup.layout.limits.small_read_bytes()
-        } else {
-            usize::MAX
-        };
+        let most_bytes =
+            if self.defers_reads() { setup.layout.limits.small_read_bytes() } else { usize::MAX };
         // Which rows are at hand then depends on the node's memory, and which reads are deferred must not.
         let defers_several = most_bytes < usize::MAX && calls::are_made(&setup.layout, &self.facts);
         let (frame, out) = (self.frame.as_mut().expect("it has one"), &mut self.read_outcomes);

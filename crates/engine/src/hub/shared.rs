@@ -84,7 +84,7 @@ pub(super) fn begin(
             |it: Opened, mentions: &mut Reader| it.each_key(|_| Mention::read(mentions).map(drop));
         let mut work = Work::read(work, skip)?;
         let all = 0..work.len();
-        (Slice::cut(setup, Runner::new(setup, facts, &spares), &mut work, all)?, work)
+        (Slice::cut(setup, Runner::for_hub(setup, facts, &spares), &mut work, all)?, work)
     } else {
         let bytes: usize = work.iter().map(|(_, piece)| piece.len()).sum();
         let is_large = bytes / USUAL_BYTES_PER_KEY >= setup.settings.rows_per_job;
@@ -232,7 +232,7 @@ impl Run {
         if ran == self.slice.runners[0].len() || is_full && ran > 0 {
             outcomes = self.slice.outcomes(&self.work.lanes, setup);
             returns = self.slice.returns(setup);
-            let mut runner = Runner::new(setup, self.facts, &self.spares);
+            let mut runner = Runner::for_hub(setup, self.facts, &self.spares);
             runner.read_bytes = self.slice.runners[0].read_bytes;
             let next = first + ran..self.work.len().min(first + 3 * ran + 8);
             (self.slice, self.asked_bytes) = (Slice::cut(setup, runner, &mut self.work, next)?, 0);
@@ -274,7 +274,7 @@ impl Run {
                     && slots.iter().map(bytes).sum::<usize>()
                         > setup.layout.limits.transaction_bytes
             }
-            _ => slots.len() > 1 && runner.defers_reads(setup),
+            _ => slots.len() > 1 && runner.defers_reads(),
         }
     }
 

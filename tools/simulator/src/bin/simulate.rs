@@ -66,6 +66,9 @@ struct Arguments {
     /// Has clients produce to the ledger itself, and checks what its topics show.
     #[arg(long)]
     native: bool,
+    /// Runs one shard of one replica.
+    #[arg(long, conflicts_with_all = ["failover", "rollout"])]
+    one_node: bool,
     /// Runs on the hub, and not on the planner.
     #[arg(long)]
     hub: bool,
@@ -114,6 +117,9 @@ fn main() -> ExitCode {
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     let mut scenario =
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
+    if arguments.one_node {
+        scenario = Scenario::with_shape(seed, 1, 1);
+    }
     if arguments.rollout {
         scenario = Scenario::any_rollout(seed);
     }

@@ -76,7 +76,7 @@ impl Slice {
         let cells = CellNumbers::of(supplies, facts.keys)?;
         let parting =
             if may_part { Parting::of(pieces.clone(), &cells)? } else { Parting::default() };
-        let runners = (0..parting.parts()).map(|_| Runner::new(setup, facts, spares)).collect();
+        let runners = (0..parting.parts()).map(|_| Runner::for_hub(setup, facts, spares)).collect();
         let (places, common) = (vec![Place::NOWHERE; cells.len()], Vec::new());
         let mut loading = Loading { runners, parting, places, common, lent_bytes: 0 };
         let (mut carried, mut withheld) = (Vec::new(), Vec::new());

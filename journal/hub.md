@@ -92,7 +92,9 @@ The last run had a load of 75, and the others 130 to 140, so the rounds say more
 - A round woke all 16 ranges, so it nearly always waited for a late job.
 - An epoch closed while rows that it had withheld were still being fetched.
 - With tiny limits, a lone node's hub answered about one read an epoch, and retries stalled the ledger (`simulate 114 --one-node --indexes --hub`).
-  It had one executor's share for reads, where the planner has four executors. Now it has four shares. That seed then takes 165 simulated seconds, and 132 on the planner.
+  It had one executor's share for reads, where the planner has four executors. Now it has four shares. That seed then takes 178 simulated seconds, and 132 on the planner.
+- With look-ups as calls, a slice ended when the hub had fetched many rows, which depends on what is in memory. A restarted node then saved the same rows
+  with another sum of writes (`simulate 148 --one-node --scopes --hub`). Now a miss never ends such a slice, and the hub forgets what it has fetched instead.
 
 ## The other suites, with the hub as the default for a moment
 

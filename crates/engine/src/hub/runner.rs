@@ -293,7 +293,8 @@ impl Runner {
         let has_room =
             |slots: &&[Slot]| slots.iter().enumerate().map(bytes).sum::<usize>() <= most_bytes;
         let slots = read.slots.clone().map(|slots| &self.read_slots[slots]).filter(has_room);
-        let slots = slots.filter(|slots| !defers_several || slots.len() <= 1);
+        let slots =
+            slots.filter(|slots| !defers_several || slots.len() <= 1 && read.search.is_none());
         match (slots, &read.search) {
             (None, _) => out.put_bytes(&[]),
             (Some(slots), None) => {

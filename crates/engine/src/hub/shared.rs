@@ -18,7 +18,6 @@ use ledgerline_api::erased::{Progress, Slot};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
-use super::Product;
 use super::cells::{LateReturn, Mention};
 use super::facts::Facts;
 use super::look_ups::LookedUp;
@@ -29,6 +28,7 @@ use super::scoped::Scopes;
 use super::slice::{Carried, Slice};
 use super::turnstile::Turnstile;
 use super::work::Work;
+use super::{Product, calls};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 use crate::owner::rows::LentRange;
@@ -49,6 +49,8 @@ pub(crate) struct Run {
     asked: Vec<Vec<Slot>>,
     /// The size of the rows that rounds have brought for this slice.
     asked_bytes: usize,
+    /// Before which transaction it last forgot what it had looked up.
+    forgot_at: usize,
     looked_up: LookedUp,
     /// How many rounds and later slices it has had.
     rounds: u32,
@@ -105,6 +107,7 @@ pub(super) fn begin(
         turn,
         asked,
         asked_bytes: 0,
+        forgot_at: 0,
         looked_up,
         rounds: 0,
     };
@@ -224,9 +227,22 @@ impl Run {
         if first + ran == self.work.len() {
             return Ok(self.end_turn(setup));
         }
+        let knows_too_much = self.looked_up.bytes > limits.looked_up_bytes();
+        // What a call misses depends on the node's memory. Where a slice ends must not, as it shows in
+        // the checkpoint's sum of writes. So the hub forgets the rows that it has fetched, and goes on.
+        let makes_calls = calls::are_made(&setup.layout, &self.facts);
+        let has_missed = progress == Progress::Missed;
+        if makes_calls && has_missed && knows_too_much && first + ran > self.forgot_at {
+            (self.looked_up, self.forgot_at) = (LookedUp::new(setup), first + ran);
+            return self.go_on(ranges, setup, guard);
+        }
+        let has_asked_much = self.asked_bytes > limits.slice_bytes;
         let is_full = progress == Progress::Full
-            || self.asked_bytes > limits.slice_bytes
-            || self.looked_up.bytes > limits.looked_up_bytes();
+            || if makes_calls {
+                has_asked_much && !has_missed
+            } else {
+                has_asked_much || knows_too_much
+            };
         let mut outcomes = Vec::new();
         let mut returns = vec![LateReturn::default(); setup.layout.ranges().into()];
         if ran == self.slice.runners[0].len() || is_full && ran > 0 {

@@ -57,6 +57,44 @@ of 12 shards, and the plan alone takes a third of an epoch. That is the case for
 
 **The question.** What is the first limit on the hub's top rate in one process? That needs 32 cores on which nothing else runs, and a profile.
 
+One verified run of each at 935c503b, embedded, over native topics, before any tuning. The host stole 5% of the hub's run, and under 1% of the planner's.
+The hub finished 1,840,000 of 3,000,000 events/s at 9.2 µs, with 30% of the cores idle. The planner finished 1,590,000 of 2,000,000 at 8.4 µs.
+An earlier run of the hub, on memory that had never been touched and with 21% stolen, finished 1,390,000. In its profile, lending and storing rows took 18%, the state store 8%, checkpoints 9%
+and page faults 9%. No other function took over 4%.
+
 ## The hub on 24 machines
 
 **The question.** Does the hub, which has no plan and no serial round trip, make the same cluster faster than the planner does? They take turns on the same machines.
+
+It does not. These are single runs of 34a7e66c, with the hub's answers ranked by their epochs, on a second set of machines. Each pair of rates had a new ledger, and `verify` passed on all three.
+They ran in this order. The hosts stole 14 to 21% of the nodes' time, 14 to 33% of the log servers', and over half of some nodes'. So differences of under a half say little.
+
+| | p50 / p99 at 600,000/s, ms | finished of 1,500,000/s | nodes' µs an event at 600,000/s | each log server at the top: MB/s sent | bytes written an event |
+| --- | --- | --- | --- | --- | --- |
+| b4b83b40, on the first machines | 207 / 766 | 929,000 | 33.6 | 167 | 54 |
+| the hub, 20 epochs in flight | 99 / 1,688 | 864,000; 935,000 of 3,000,000 | 39.0 | 354; 398 | 172; 176 |
+| the planner | 101 / 277 | 1,056,000 | 34.8 | 296 | 124 |
+| the hub, 8 epochs of up to 49,152 | 153 / 827 | 781,000 | 34.2 | 300 | 139 |
+
+When each stage had ended with the hub and 20 epochs, in ms:
+
+| stage | at 600,000/s: half of the nodes | 90% | the last | the last, in the slowest 1% | at 1,500,000/s: half | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| logged | 15 | 21 | 33 | 123 | 207 | 669 | 978 |
+| every lane's keys here | 26 | 29 | 51 | 302 | 927 | 936 | 1,032 |
+| lent | 27 | 32 | 71 | 442 | 931 | 950 | 1,049 |
+| returned | 54 | 61 | 102 | 562 | 1,149 | 1,170 | 1,285 |
+| answered | 63 | 73 | 104 | 472 | 1,351 | 1,773 | 2,074 |
+
+At 1,500,000/s the nodes computed for 8% of the time, were in the kernel for 12%, lost 14% and idled for 65%. The last were again those whose hosts stole most.
+
+**The limit has moved to the order log.** At the top rate, the hub takes 220 ms from the keys to the returns, and the two passes through the log take the other 1,100 to 1,800.
+Each log server sends 300 to 400 MB/s through its tunnel, and one lane's term had reached 25. Three times as many bytes an event are written as at b4b83b40. Two causes are likely:
+
+- **The log had stopped compressing batches that producers had compressed.** At 600,000/s that took it from 80 bytes an event to 110. It saved 165 ns on one machine, and was the wrong trade where
+  every byte crosses the network five times. It is undone for the log servers, and that has not been timed.
+- **The rest is probably batches that are appended again,** after 400 ms without headway or after an election. Each then slows the others. This is an inference from the bytes, and was not traced.
+
+Even with no repeat, three such servers would carry about 3,000,000 events/s. So 5,000,000 needs more log servers, or fewer copies on the wire: each batch goes to two followers and back to two replicas.
+
+At 600,000/s the cost is in epochs and not in events. The mesh, the log's client and the engine's thread take 22 of the hub's 39 µs.

@@ -1,5 +1,5 @@
 //! Compressing the order log's batches with Zstandard. Each batch is fsynced on three log servers,
-//! so a byte saved here is saved three times. What its producers have compressed is left as it is.
+//! and crosses the network five times, so even what its producers have compressed is worth another pass.
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
@@ -45,23 +45,25 @@ impl Probe {
 }
 
 /// Makes records of batches.
-pub struct Packer(Compressor<'static>, Probe);
+pub struct Packer(Compressor<'static>, Option<Probe>);
 
 impl Default for Packer {
     fn default() -> Packer {
-        Packer(Compressor::new(LEVEL).expect("the level is valid"), Probe::default())
+        Packer(Compressor::new(LEVEL).expect("the level is valid"), None)
     }
 }
 
 impl Packer {
-    /// For a log that has only one copy of each batch.
+    /// For a log that has only one copy of each batch. It leaves one that is compressed already as it is.
     pub fn quick() -> Packer {
-        Packer(Compressor::new(QUICK_LEVEL).expect("the level is valid"), Probe::default())
+        Packer(Compressor::new(QUICK_LEVEL).expect("the level is valid"), Some(Probe::default()))
     }
 
-    /// A batch that is small, or compressed already, is left as it is.
+    /// A small batch is left as it is.
     pub fn pack(&mut self, batch: &Bytes) -> Bytes {
-        if batch.len() < PACK_FROM_BYTES || !self.1.finds_repeats(batch) {
+        if batch.len() < PACK_FROM_BYTES
+            || self.1.as_mut().is_some_and(|it| !it.finds_repeats(batch))
+        {
             return batch.clone();
         }
         self.0.compress(batch).expect("compressing into memory cannot fail").into()

@@ -1,5 +1,6 @@
 //! `proxy`, in front of real nodes that fall silent.
 
+use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::process::Command;
 use std::{fs, io};
@@ -106,12 +107,15 @@ fn an_idempotent_producers_connection_outlasts_a_silent_node_and_each_batch_runs
 fn a_batch_without_a_sequence_is_never_sent_to_a_second_node() {
     let proxied = Proxied::new("", |_| String::new());
     // On a busy machine a node may seem silent, and the connection then goes to the other or ends.
-    let mut served = None;
+    let (mut served, mut answered, mut tries) = (None, Vec::new(), 0);
     wait_until("a node serves the connection", || {
         let socket = proxied.connect_to_first_node();
-        send(&socket, "before", None);
-        let node = is_answered(&socket).then(|| proxied.node_of_the_client()).flatten();
-        served = node.map(|node| (socket, node));
+        tries += 1;
+        send(&socket, &format!("before {tries}"), None);
+        if is_answered(&socket) {
+            answered.push(format!("before {tries}"));
+            served = proxied.node_of_the_client().map(|node| (socket, node));
+        }
         served.is_some()
     });
     let (socket, node) = served.unwrap();
@@ -124,7 +128,10 @@ fn a_batch_without_a_sequence_is_never_sent_to_a_second_node() {
     assert!(is_answered(&socket));
     proxied.signal(node, Signal::KILL);
     let payments = proxied.payments();
-    assert_eq!(Vec::from_iter(payments.iter().skip_while(|it| *it == "before")), ["after"]);
+    assert_eq!(BTreeSet::from_iter(&payments).len(), payments.len(), "{payments:?}");
+    answered.push("after".into());
+    let is_open = |it: &String| it.starts_with("before") && !answered.contains(it);
+    assert_eq!(Vec::from_iter(payments.into_iter().filter(|it| !is_open(it))), answered);
 }
 
 #[test]

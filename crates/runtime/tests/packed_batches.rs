@@ -45,7 +45,7 @@ async fn the_replay_of_a_halted_lane_reads_on_though_a_follower_claims_its_end_t
 }
 
 #[test]
-fn only_batches_that_are_not_compressed_yet_are_compressed() {
+fn the_embedded_log_compresses_only_batches_that_are_not_compressed_yet() {
     let event = |number: u64| {
         let id = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
         format!(r#"{{"id":"{id:x}","time":1798761600000,"wallet":{number},"currency":"USD"}}"#)
@@ -54,7 +54,7 @@ fn only_batches_that_are_not_compressed_yet_are_compressed() {
         let mut writer = BatchWriter::default();
         (0..2_000).for_each(|number| writer.push(None, Some(event(number).as_bytes()), &[]));
         let batch = writer.finish(None, compression);
-        let record = Packer::default().pack(&batch);
+        let record = Packer::quick().pack(&batch);
         assert_eq!(record != batch, is_packed);
         assert_eq!(Unpacker::default().unpack(record), batch);
     }

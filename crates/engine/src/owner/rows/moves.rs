@@ -67,6 +67,10 @@ impl Rows {
         }
         let mut growth = vec![0; SLOTS.into()];
         for rows in self.homes.iter_mut().map(Home::rows) {
+            // The state store also has the ordered tables of versions that have yet to begin.
+            if resident.slots[0].is_ordered() != rows.generations.is_ordered(table) {
+                return Err(resident);
+            }
             for (key, row) in rows.generations.writes_to(|it| it == table) {
                 growth[usize::from(slot_of(key))] += key.len() + row.map_or(0, <[u8]>::len);
             }

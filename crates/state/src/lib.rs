@@ -190,6 +190,9 @@ impl StateStore {
 
     /// Shrinks the cache to its share now, and has resident tables leave if need be. This blocks.
     pub fn trim_cache(&self) {
+        if self.tables.close_unfit_files() {
+            self.tender.wake();
+        }
         self.tables.fit_filters();
         self.tables.rebalance();
         if self.tables.residents.is_any_leaving() {

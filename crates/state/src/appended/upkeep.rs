@@ -166,9 +166,29 @@ impl Tables {
         Ok(true)
     }
 
+    /// What one table's runs may take at the moment.
+    fn run_bytes(&self) -> usize {
+        self.cache.share_bytes() / MEMORY_PARTS / self.appending_tables()
+    }
+
+    /// Closes each open file whose runs alone no longer fit, so that it can be indexed. It says whether
+    /// there was one.
+    pub fn close_unfit_files(&self) -> bool {
+        let mut has_closed = false;
+        for (_, pile) in self.appended.all() {
+            let (_alone, state) = (pile.writing.lock(), pile.state());
+            let is_unfit = |part: &&Part| part.is_open && part.memory_bytes() > self.run_bytes();
+            if let Some(part) = state.parts.last().filter(is_unfit) {
+                pile.edit_part(part.saved.number, |part| part.is_open = false);
+                has_closed = true;
+            }
+        }
+        has_closed
+    }
+
     /// Drops the oldest runs that RocksDB's index can stand in for, until the others fit.
     pub fn trim_runs(&self) {
-        let table_bytes = self.cache.share_bytes() / MEMORY_PARTS / self.appending_tables();
+        let table_bytes = self.run_bytes();
         for (_, pile) in self.appended.all() {
             let (state, mut bytes) = (pile.state(), 0);
             for (newer_files, part) in state.parts.iter().rev().enumerate() {

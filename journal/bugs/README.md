@@ -180,6 +180,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ## In the tests and checkers
 
+- [The simulator's clients asked removed nodes for ever, and blamed the ledger](simulated-clients-ask-removed-nodes.md)
 - [A change of leader made the independent check blame the ledger for a producer's repeat](a-change-of-leader-fails-the-independent-check.md)
 - [The independent check passed with a producer that delivered nothing](a-check-passes-with-idle-clients.md)
 - [A test of `bench` hung in place of failing](a-failed-bench-test-hangs.md)

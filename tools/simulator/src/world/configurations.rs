@@ -1,6 +1,7 @@
 //! Reconfigurations: the operator who approves them, and each process's watch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
@@ -15,6 +16,8 @@ use crate::{Scenario, application, outputs};
 
 /// How many partitions the stream has that each version adds.
 const ADDED_PARTITIONS: u32 = 2;
+/// How long clients go on asking a silent node that the ledger no longer has.
+const FORGET_AFTER: Duration = millis(10_000);
 
 pub struct Configuration {
     pub application: Arc<Application>,
@@ -23,6 +26,7 @@ pub struct Configuration {
     pub layout: Layout,
     /// The checkpoint that it starts from, once that is complete.
     pub began: Option<Epoch>,
+    began_at: Duration,
 }
 
 /// The first configuration, and one for each of the scenario's reconfigurations.
@@ -63,7 +67,13 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             layout = layout.balanced(&all.map(load).collect());
         }
         before = layout.clone();
-        Configuration { application, partitions: partitions.clone(), layout, began: None }
+        Configuration {
+            application,
+            partitions: partitions.clone(),
+            layout,
+            began: None,
+            began_at: Duration::ZERO,
+        }
     });
     configurations.collect()
 }
@@ -92,6 +102,18 @@ impl World<'_> {
         let layout = self.layout_of(id);
         layout.knows(partition)
             && !(partition.is_posted() && partition.index >= layout.lanes_ever().into())
+    }
+
+    /// Whether clients have given up on a process: it is paused, so it cannot find out that its
+    /// node was removed, and that was long ago. They never give up on a member.
+    pub(super) fn is_forgotten(&self, id: ProcessId) -> bool {
+        let current = self.configuration();
+        let is_removed = self.processes[id].as_ref().is_some_and(|process| {
+            process.configuration < current && !self.layout.contains(process.node)
+        });
+        is_removed
+            && self.machine_of(id).is_some_and(|machine| machine.pauses > 0)
+            && self.now >= self.configurations[current].began_at + FORGET_AFTER
     }
 
     /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.
@@ -154,6 +176,7 @@ impl World<'_> {
     pub(super) fn begin_configuration(&mut self, checkpoint: &mut Checkpoint) {
         let configuration = &mut self.configurations[self.approved_configuration];
         configuration.began = Some(checkpoint.epoch);
+        configuration.began_at = self.now;
         let before = std::mem::replace(&mut self.layout, configuration.layout.clone());
         checkpoint.deal_lanes(&before, &self.layout, self.approved_configuration as u32);
         let had_keys = checkpoint.lanes.iter().any(|lane| lane.keys.pieces() > 0);

@@ -101,7 +101,8 @@ impl World<'_> {
     }
 
     pub(super) fn any_process(&mut self) -> Option<ProcessId> {
-        let live = self.live_processes();
+        let mut live = self.live_processes();
+        live.retain(|&id| !self.is_forgotten(id));
         (!live.is_empty()).then(|| self.dice.pick(&live))
     }
 

@@ -7,6 +7,6 @@ A group's request is sent again every 1.2 s, so it misses the only member for 30
 in the last configuration, and none reached it in the last 30 s. So the clients were wrong, not the ledger.
 
 **The fix.** Clients give up on a paused process of a removed node once the current configuration is 10 s old. Until then they ask it as before, so it still wakes to requests that it must not answer from its old state.
-They never give up on a member, or on a process that runs. No check, limit or fault has changed, and a run without such a process draws the same numbers as before.
+They never give up on a member, or on a process that runs. No check or limit has changed. Such a process no longer gets a leap of its clock either, and a run without such a process draws the same numbers as before.
 
 **The test.** Seed 449 of `native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_survivors`. Its trace is the same as before up to 14.88 s, and the work that was left is done by 16.2 s.

@@ -45,7 +45,7 @@ async fn the_replay_of_a_halted_lane_reads_on_though_a_follower_claims_its_end_t
 }
 
 #[test]
-fn the_embedded_log_compresses_only_batches_that_are_not_compressed_yet() {
+fn a_compressed_batch_is_compressed_again_only_for_the_log_servers() {
     let event = |number: u64| {
         let id = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
         format!(r#"{{"id":"{id:x}","time":1798761600000,"wallet":{number},"currency":"USD"}}"#)
@@ -56,6 +56,9 @@ fn the_embedded_log_compresses_only_batches_that_are_not_compressed_yet() {
         let batch = writer.finish(None, compression);
         let record = Packer::quick().pack(&batch);
         assert_eq!(record != batch, is_packed);
+        assert_eq!(Unpacker::default().unpack(record), batch);
+        let record = Packer::default().pack(&batch);
+        assert!(record.len() < batch.len());
         assert_eq!(Unpacker::default().unpack(record), batch);
     }
 }

@@ -28,6 +28,7 @@ impl Proxied {
         let site = Site::cluster(&format!("--shards 1 --replicas 2 {flags}"));
         let address = format!("127.0.0.1:{}", site.ports.port(28));
         let mut command = site.command(&format!("proxy --config {CONFIG} --listen {address}"));
+        command.stderr(fs::File::create(site.path("proxy.log")).unwrap());
         let proxied =
             Proxied { _proxy: Running::process(&mut command), login: login(&site), site, address };
         wait_until("it names both nodes", || proxied.brokers().len() == 2);
@@ -112,10 +113,14 @@ fn a_batch_without_a_sequence_is_never_sent_to_a_second_node() {
         let socket = proxied.connect_to_first_node();
         tries += 1;
         send(&socket, &format!("before {tries}"), None);
-        if is_answered(&socket) {
-            answered.push(format!("before {tries}"));
-            served = proxied.node_of_the_client().map(|node| (socket, node));
+        let has_answer = is_answered(&socket);
+        let node = has_answer.then(|| proxied.node_of_the_client()).flatten();
+        if !has_answer || node == Some(1) {
+            let has_reason = || proxied.site.read("proxy.log").contains("health has changed");
+            wait_until("the proxy says why it has left the first node", has_reason);
         }
+        answered.extend(has_answer.then(|| format!("before {tries}")));
+        served = node.map(|node| (socket, node));
         served.is_some()
     });
     let (socket, node) = served.unwrap();

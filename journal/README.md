@@ -266,6 +266,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [later-fixes-of-0.2](runs/later-fixes-of-0.2.md): the same for the fixes of memory, hangs and tokens.
 - [smaller-fixes-of-0.2](runs/smaller-fixes-of-0.2.md): the same for events with schemas, and for timers.
 - [cost-of-the-cures](runs/cost-of-the-cures.md): the main job before and after those cures, in turns.
+- [first-timing-of-the-hub](runs/first-timing-of-the-hub.md): the hub, the planner and b4edeaf4 in turns, in one process and on 2 × 2.
 - [checks-of-the-cures](runs/checks-of-the-cures.md): what independent tests of the cures for files, clocks and starting over found.
 - [last-check-of-the-fixes](runs/last-check-of-the-fixes.md): the release check, new seeds and the cost of all those fixes.
 

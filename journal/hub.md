@@ -25,6 +25,8 @@ declared on one thread, and only two epochs could be lent at once.
 
 ## Measurements
 
+[A later comparison with b4edeaf4](runs/first-timing-of-the-hub.md) and [runs on 24 machines](where-the-time-goes.md#the-hub-on-24-machines) supersede the rates here.
+
 The machine had 32 cores and a load of 40 to 570 from builds, so **no rate measured there means anything,** and each figure is one run.
 The one rate is from an idle 32-core VM whose host took a fifth of its time. It was measured before the marks, the parts, the window
 and the order of jobs below were changed.

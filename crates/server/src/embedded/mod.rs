@@ -68,7 +68,7 @@ pub struct Options {
     /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
-    /// For benchmarks: a line for the file's [tuning] section. It may be repeated, and is remembered.
+    /// For benchmarks: a line for the file's `[tuning]` section. It may be repeated, and is remembered.
     #[arg(long, value_name = "NAME=VALUE", hide = true)]
     pub tune: Vec<String>,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered.

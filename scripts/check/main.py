@@ -14,9 +14,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count
 from pathlib import Path
-from queue import PriorityQueue
 
 from harnesses import THREADS, Executable
 from jobs import CORES, IDLE, NICE, ROOT, Job, Runner
@@ -27,8 +25,6 @@ WORKSPACE = ["--release", "--locked", "--workspace"]
 PROGRESS_INTERVAL_S = 120
 # Most take every core, but end with a few long seeds, and some run their seeds in turn.
 SIMULATIONS_AT_ONCE = 2
-# It goes first once it is built, as it is the one that nobody runs while working.
-SLOWEST_SIMULATION = "cluster-simulator/real_nodes"
 
 # The fast check compiles the workspace incrementally and with little optimisation. It shares the dependencies with
 # the usual build, and its binaries go to a folder of their own, so that they never replace a release's.
@@ -71,8 +67,6 @@ class Check:
         self.runner = Runner()
         self.threads = ThreadPoolExecutor(32)
         self.simulators = ThreadPoolExecutor(SIMULATIONS_AT_ONCE)
-        self.simulations: PriorityQueue[tuple[bool, int, Job]] = PriorityQueue()
-        self.arrivals = count()
         self.begun: list[Future[bool]] = []
         self.tests: list[Job] = []
 
@@ -96,9 +90,7 @@ class Check:
         if executable.suite() in SIMULATIONS:
             jobs = executable.jobs(IDLE)
             self.runner.expect(jobs)
-            for job in jobs:
-                self.simulations.put((job.suite != SLOWEST_SIMULATION, next(self.arrivals), job))
-                self.begun.append(self.simulators.submit(lambda: self.runner.run(self.simulations.get()[2])))
+            self.begun += [self.simulators.submit(self.runner.run, job) for job in jobs]
         else:
             self.tests += executable.jobs()
 

@@ -295,6 +295,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Replacing every node forgot the time](replacing-every-node-forgets-the-time.md)
 - [A takeover and a copy could share a history's name](a-takeover-and-a-copy-shared-a-name.md)
 - [A resize fired timers twice](a-resize-fired-timers-twice.md)
+- [A follower took its own copy for a whole write](a-follower-took-its-own-copy-for-a-whole-write.md)
 - [A ledger answered after its lease had lapsed](lapsed-lease-still-answers.md)
 - [An older copy of a backup got a hole, if it was mounted under a running follower](an-older-copy-of-a-backup-got-a-hole.md)
 - [A late follower took another history for a gap](late-follower-takes-another-history.md)

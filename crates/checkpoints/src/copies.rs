@@ -82,6 +82,8 @@ impl Objects {
                 // The reader may have no right to write.
                 Err(error) => tracing::debug!(%error, "cannot put a copy back"),
             }
+        } else {
+            self.lone_copies.lock().insert(path.into());
         }
         self.settle(&copy_of(folder_of(path))).await.map(|()| Some(copy))
     }
@@ -125,7 +127,7 @@ impl Objects {
     /// Remembers whether the write of an original, which follows that of its copy, has failed.
     fn note_original<T>(&self, path: &str, written: Result<T>) -> Result<T> {
         match written {
-            Ok(_) => self.half_written.lock().remove(path),
+            Ok(_) => self.lone_copies.lock().remove(path) | self.half_written.lock().remove(path),
             Err(_) => self.half_written.lock().insert(path.into()),
         };
         written

@@ -61,6 +61,12 @@ impl Files {
         self.0.has_one(path).await
     }
 
+    /// Whether a read has found only the copy of this file. A write may have been cut short, so one who
+    /// writes only what has changed must write it all the same.
+    pub fn lacks_original(&self, path: &str) -> bool {
+        self.0.lone_copies.lock().contains(path)
+    }
+
     /// Writes a small file.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.0.put(path, bytes).await

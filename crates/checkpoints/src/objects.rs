@@ -135,6 +135,8 @@ pub(super) struct Objects {
     pub copies: Copies,
     /// The paths of which this process has written the copy, and failed to write the original.
     pub half_written: Arc<parking_lot::Mutex<BTreeSet<String>>>,
+    /// The objects for which a read has used the copy and put nothing back, until they are written.
+    pub lone_copies: Arc<parking_lot::Mutex<BTreeSet<String>>>,
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
@@ -164,6 +166,7 @@ impl Objects {
             patience,
             copies: Copies::default(),
             half_written: Arc::default(),
+            lone_copies: Arc::default(),
             outbox,
             parcel,
             underlay,

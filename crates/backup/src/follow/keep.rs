@@ -61,7 +61,9 @@ impl Follower {
             (_, None) => self.backup.evident_keep().await?.max(asked.unwrap_or(USUAL)),
         };
         let seconds = keep.as_secs();
-        if recorded.map(|recorded| recorded.as_secs()) != Some(seconds) {
+        if recorded.map(|recorded| recorded.as_secs()) != Some(seconds)
+            || self.backup.files.lacks_original(KEEP)
+        {
             self.clearance().await;
             self.backup.files.put(KEEP, Files::encode(&Kept { seconds })).await?;
         }

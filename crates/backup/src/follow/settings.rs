@@ -34,7 +34,9 @@ impl Session {
             record => backup.surviving_settings().await?.or(record.map(|record| record.current)),
         };
         let Some(settings) = settings else { return Ok(false) };
-        if backup.find_whole(SETTINGS).await?.as_ref() != Some(&settings) {
+        if backup.find_whole(SETTINGS).await?.as_ref() != Some(&settings)
+            || backup.files.lacks_original(SETTINGS)
+        {
             follower.clearance().await;
             backup.files.put(SETTINGS, Files::encode(&settings)).await?;
         }

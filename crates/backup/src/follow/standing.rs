@@ -48,7 +48,9 @@ impl Follower {
             let name = |report: &Report| (report.url.clone(), report.token, report.access.clone());
             Vec::from_iter(reports.iter().map(name))
         };
-        if noted.is_none_or(|noted| names(&noted.others) != names(&others)) {
+        if noted.is_none_or(|noted| names(&noted.others) != names(&others))
+            || self.backup.files.lacks_original(STANDING)
+        {
             self.clearance().await;
             self.backup.files.put(STANDING, Files::encode(&Standing { is_first, others })).await?;
         }

@@ -111,8 +111,16 @@ async fn a_reader_that_cannot_hear_the_leader_reads_from_a_follower() {
     while reader.next().await.unwrap().records.is_empty() {}
     cluster.cut(cluster.roles(0).await[0], CLIENTS);
     cluster.client.append(0, "after".into());
-    let next = tokio::time::timeout(crate::harness::PATIENCE, reader.next()).await;
-    assert_eq!(next.unwrap().unwrap().records[0].1, "after");
+    // An append that is late is hedged, so the first record may be there more than once.
+    let first_other = async {
+        loop {
+            let mut records = reader.next().await.unwrap().records.into_iter();
+            if let Some((_, record)) = records.find(|(_, record)| record != "before") {
+                break record;
+            }
+        }
+    };
+    assert_eq!(timeout(PATIENCE, first_other).await.unwrap(), "after");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -65,8 +65,10 @@ impl<'a> Followed<'a> {
         self.run(&["fence", "--accept-data-loss", "--old-ledger-stopped"]);
     }
 
+    /// One that is being written also has a second name for a moment, which ends in a number.
     fn points(&self) -> usize {
-        fs::read_dir(self.folder.path().join("backup/points")).unwrap().count()
+        let files = fs::read_dir(self.folder.path().join("backup/points")).unwrap().flatten();
+        files.filter(|file| file.path().extension().is_some_and(|it| it == "json")).count()
     }
 
     /// What `backup verify` says, once it has these words.

@@ -155,7 +155,8 @@ async fn a_record_that_is_appended_again_while_it_waits_is_queued_only_once() {
     client.append(0, "last".into());
     cluster.heal();
     let (mut reader, mut read) = (client.read(0, 0), Vec::new());
-    while read.last().is_none_or(|(_, record)| record != "last") {
+    // The hedged copy of a late record may come after it.
+    while !read.iter().any(|(_, record): &(_, bytes::Bytes)| record == "last") {
         read.extend(timeout(PATIENCE, reader.next()).await.unwrap().unwrap().records);
     }
     // A change of leader may still double one.

@@ -108,19 +108,24 @@ async fn a_reader_that_cannot_hear_the_leader_reads_from_a_follower() {
     let cluster = Cluster::created(3, 3, 1, patient()).await;
     let mut reader = cluster.client.read(0, 0);
     cluster.client.append(0, "before".into());
-    while reader.next().await.unwrap().records.is_empty() {}
+    let mut offsets = Vec::new();
+    while offsets.is_empty() {
+        offsets.extend(reader.next().await.unwrap().records.iter().map(|(offset, _)| *offset));
+    }
     cluster.cut(cluster.roles(0).await[0], CLIENTS);
     cluster.client.append(0, "after".into());
     // An append that is late is hedged, so the first record may be there more than once.
     let first_other = async {
         loop {
-            let mut records = reader.next().await.unwrap().records.into_iter();
-            if let Some((_, record)) = records.find(|(_, record)| record != "before") {
+            let records = reader.next().await.unwrap().records;
+            offsets.extend(records.iter().map(|(offset, _)| *offset));
+            if let Some((_, record)) = records.into_iter().find(|(_, record)| record != "before") {
                 break record;
             }
         }
     };
     assert_eq!(timeout(PATIENCE, first_other).await.unwrap(), "after");
+    assert!(offsets.is_sorted_by(|earlier, later| earlier < later), "{offsets:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

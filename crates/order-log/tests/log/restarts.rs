@@ -409,7 +409,7 @@ async fn a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_
         let mut reader = client.read(0, 0);
         loop {
             let read = timeout(PATIENCE, reader.next()).await.unwrap().unwrap();
-            if let Some((offset, _)) = read.records.last().filter(|(_, it)| it == record) {
+            if let Some((offset, _)) = read.records.iter().rfind(|(_, it)| it == record) {
                 return (*offset, read.origin);
             }
         }

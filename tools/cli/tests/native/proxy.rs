@@ -116,7 +116,8 @@ fn a_batch_without_a_sequence_is_never_sent_to_a_second_node() {
         let has_answer = is_answered(&socket);
         let node = has_answer.then(|| proxied.node_of_the_client()).flatten();
         if !has_answer || node == Some(1) {
-            let has_reason = || proxied.site.read("proxy.log").contains("health has changed");
+            let has_reason =
+                || proxied.site.read("proxy.log").contains("health has changed node=0");
             wait_until("the proxy says why it has left the first node", has_reason);
         }
         answered.extend(has_answer.then(|| format!("before {tries}")));

@@ -6,7 +6,7 @@
 
 use ledgerline_api::Application;
 use ledgerline_kafka::ConsumerOptions;
-use ledgerline_protocol::{LEAST_EXECUTORS, Layout, Limits, Settings};
+use ledgerline_protocol::{Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::tuning::LEAST_MEMORY_MIB;
@@ -114,8 +114,7 @@ impl Budget {
 
     /// How many executors may run at a time. Each may come to the largest legal event.
     pub fn executors_at_once(self) -> usize {
-        (self.memory_bytes / (LEAST_MEMORY_MIB << 20) as usize)
-            .clamp(1, 2 * usize::from(LEAST_EXECUTORS))
+        (self.memory_bytes / (LEAST_MEMORY_MIB << 20) as usize).clamp(1, 8)
     }
 
     /// How much to fetch from the sources at a time.

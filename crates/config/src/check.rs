@@ -122,12 +122,6 @@ impl Tuning {
             ),
             ("posted_backlog_events", self.posted_backlog_events, 1..=u64::MAX, "at least 1"),
             ("idempotency_window_s", self.idempotency_window_s, 1..=86_400, "1 to 86400 seconds"),
-            (
-                "events_per_executor",
-                self.events_per_executor.map(u64::from),
-                1..=u64::MAX,
-                "at least 1",
-            ),
         ];
         ranges.into_iter().try_for_each(|(field, value, range, advice)| {
             let is_in_range = value.is_none_or(|value| range.contains(&value));

@@ -149,14 +149,7 @@ impl Config {
         let replicas = (self.nodes.len() / usize::from(shards)) as u8;
         let usual = Layout::new(application, shards, replicas, self.lanes());
         let usual = self.route_streams(self.change_feed.add_to(usual, application), application, 0);
-        let Tuning { events_per_executor, relay_above_shards, .. } = self.tuning;
-        Layout {
-            events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),
-            relay_above_shards: relay_above_shards.unwrap_or(usual.relay_above_shards),
-            lent_epochs: self.tuning.lent_epochs.unwrap_or(usual.lent_epochs),
-            scheduler: self.tuning.scheduler.unwrap_or_default(),
-            ..usual
-        }
+        Layout { lent_epochs: self.tuning.lent_epochs.unwrap_or(usual.lent_epochs), ..usual }
     }
 
     /// Every node with its id.

@@ -5,18 +5,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_protocol::{Scheduler, Settings};
+use ledgerline_protocol::Settings;
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Config, NodeConfig, ScaledDown};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
-const EPOCH_EVENTS: usize = 32_768;
-/// An embedded ledger's epochs are short. In a cluster, further epochs only queue.
-const EXTRA_EPOCHS_IN_FLIGHT: u64 = 4;
-/// The hub's epochs overlap, and its lanes work side by side, so it has use for more of both.
-const HUB_EPOCH_EVENTS: usize = 131_072;
-const HUB_EXTRA_EPOCHS_IN_FLIGHT: u64 = 12;
+const EPOCH_EVENTS: usize = 131_072;
+/// Epochs overlap, so more of them may be in flight if the memory has room.
+const EXTRA_EPOCHS_IN_FLIGHT: u64 = 12;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -52,10 +49,9 @@ pub struct Tuning {
     /// full, or if the last has run and there is no outside Kafka.
     pub epoch_interval_ms: Option<u64>,
     /// About the most events in an epoch, shared among the lanes by their load.
-    /// By default 32,768, and never over 16,384 a lane.
+    /// By default 131,072, and never over 16,384 a lane.
     pub epoch_events: Option<usize>,
-    /// How many epochs may be begun and not yet done. By default 8, and on an embedded ledger up
-    /// to 12 if the memory has room.
+    /// How many epochs may be begun and not yet done. By default 8, and up to 20 if the memory has room.
     pub epochs_in_flight: Option<u64>,
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
     /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
@@ -70,17 +66,11 @@ pub struct Tuning {
     /// How many posted events may wait in the checkpoint store for Kafka to take them. New ones are
     /// then turned away. By default 100,000,000.
     pub posted_backlog_events: Option<u64>,
-    /// An epoch gets one executor for about this many events, by default 1,500. It is part of
-    /// the layout.
+    /// Has no effect. Remove it.
     pub events_per_executor: Option<u32>,
-    /// With more shards than this, by default 48, payloads go through relays. It is part of the
-    /// layout.
+    /// Has no effect. Remove it.
     pub relay_above_shards: Option<u16>,
-    /// Which scheduler runs the epochs. It is part of the layout.
-    #[doc(hidden)]
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub scheduler: Option<Scheduler>,
-    /// With the hub, how many epochs' rows may be lent at once. It is part of the layout.
+    /// How many epochs' rows may be lent at once. It is part of the layout.
     #[doc(hidden)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lent_epochs: Option<u8>,
@@ -158,18 +148,12 @@ impl Config {
         let lanes = budget.all_lanes;
         let usual_interval =
             if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
-        let has_hub = tuning.scheduler == Some(Scheduler::Hub);
-        let epoch_events =
-            tuning.epoch_events.unwrap_or(if has_hub { HUB_EPOCH_EVENTS } else { EPOCH_EVENTS });
+        let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
         let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
         let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
-        let extra_epochs = match tuning.epochs_in_flight {
-            None if has_hub => HUB_EXTRA_EPOCHS_IN_FLIGHT,
-            None if !self.is_cluster() => EXTRA_EPOCHS_IN_FLIGHT,
-            _ => 0,
-        };
+        let extra_epochs = tuning.epochs_in_flight.map_or(EXTRA_EPOCHS_IN_FLIGHT, |_| 0);
         let wanted = Settings {
             publishes: self.kafka.is_some(),
             serves_topics: self.serves_topics(),

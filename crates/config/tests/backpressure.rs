@@ -55,7 +55,6 @@ impl Bench {
             node: NODE,
             settings,
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };

@@ -50,8 +50,7 @@ fn a_memory_too_small_for_the_largest_event_is_refused_with_the_least_that_works
 
 #[test]
 fn tuning_that_no_ledger_could_run_with_is_refused_by_its_line_and_field() {
-    let mistakes =
-        [("events_per_executor", 0), ("cores", 0), ("cores", 100_000), ("memory_mib", 63)];
+    let mistakes = [("lent_epochs", 0), ("cores", 0), ("cores", 100_000), ("memory_mib", 63)];
     for (field, value) in mistakes {
         let error = load(&format!("{field} = {value}"), &["host"]).unwrap_err().to_string();
         assert!(error.contains(&format!("line 6, field `{field}`: give")), "{error}");

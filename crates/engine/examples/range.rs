@@ -90,7 +90,6 @@ fn new_ranges(rows: u64, ordered: &str) -> Vec<RangeRows> {
         node: NodeId { shard: ShardId(0), replica: 0 },
         settings: Settings { unsaved_bytes: 8 << 30, ..Settings::default() },
         spill: Default::default(),
-        threads: Default::default(),
         filter: KeyFilter::new(|keys| vec![true; keys.len()]),
         issuer: Default::default(),
     };

@@ -215,7 +215,6 @@ impl Context {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
-    NextEpochWaits,
     RunsBeside,
     /// The job takes tens of MiB, so only a few such may run at a time.
     TakesTurns,

@@ -1,23 +1,19 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 //!
-//! In the order of an epoch: `declare` has the application name each event's keys, `planner` forms
-//! the conflict groups, `executor` runs them, and `answer` turns their outcomes into results.
+//! In the order of an epoch: the [`hub`]'s jobs declare keys, lend rows and run events, `answer` turns
+//! their outcomes into results, and `merge` joins what they have emitted.
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Malformed, Payload};
+use ledgerline_protocol::{Epoch, LaneId, Malformed};
 
 use crate::context::Urgency;
-use crate::executor::run::Run;
-use crate::executor::slices::{Executed, Slices};
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::outputs::Merged;
-use crate::planner::Planned;
 use crate::sequencer::answer::Answers;
-use crate::sequencer::declare::{Declared, Split, Transactions};
 use crate::{Setup, hub};
 
-/// A pure computation: declaring a batch, planning, executing, or writing results.
+/// A pure computation: declaring a batch, lending rows, running events, or writing results.
 pub struct Job {
     pub(crate) epoch: Epoch,
     pub(crate) urgency: Urgency,
@@ -38,14 +34,6 @@ pub struct Finished {
 }
 
 pub(crate) enum Product {
-    Declared(LaneId, Declared, Transactions),
-    Planned(Planned),
-    Split(LaneId, Split),
-    Prepared(Box<Slices>),
-    Loaded(Box<Run>),
-    /// An executor has applied its events. Its run goes on as the job's [sequel](Finished::take_sequel).
-    Forwarded(ExecutorId, Vec<Payload>, Option<Box<Run>>),
-    Executed(Executed),
     Answers(LaneId, Answers),
     Merged(Merged),
     Hub(hub::Product),
@@ -67,12 +55,6 @@ impl Finished {
     /// The name of the stage that the job belongs to, for profiles.
     pub fn stage(&self) -> &'static str {
         match &self.product {
-            Ok(Product::Declared(..)) => "declare",
-            Ok(Product::Planned(_)) => "plan",
-            Ok(Product::Split(..)) => "split",
-            Ok(Product::Prepared(_) | Product::Loaded(_)) => "load",
-            Ok(Product::Forwarded(..)) => "apply",
-            Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Ok(Product::Merged(_)) => "merge",
             Ok(Product::Hub(product)) => product.stage(),
@@ -82,12 +64,7 @@ impl Finished {
 }
 
 impl Job {
-    /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
-    pub fn is_urgent(&self) -> bool {
-        self.urgency == Urgency::NextEpochWaits
-    }
-
-    /// Of the jobs that are neither urgent nor large, one of a lower rank should run first.
+    /// Of the jobs that are not large, one of a lower rank should run first.
     pub fn rank(&self) -> u64 {
         if self.urgency == Urgency::Serial { 0 } else { self.epoch.0 }
     }
@@ -112,10 +89,6 @@ impl Job {
         };
         let Job { epoch, setup, is_counted, .. } = self;
         let sequel = match &mut product {
-            Ok(Product::Forwarded(.., run)) => run.take().map(|run| {
-                let work = Box::new(|setup: &Setup, guard: &dyn Guard| run.finish((setup, guard)));
-                Job { epoch, urgency: Urgency::NextEpochWaits, setup, work, is_counted }
-            }),
             Ok(Product::Hub(product)) => product.take_sequel().map(|(epoch, work)| Job {
                 epoch,
                 urgency: Urgency::Serial,

@@ -1,4 +1,4 @@
-//! Sequencing, planning, lending and executing, as state machines without I/O.
+//! Sequencing, lending and applying, as state machines without I/O.
 //!
 //! A [`Replica`] has no socket, clock or thread. A shell gives it [`Input`]s and carries out its
 //! [`Output`]s, and the simulation does the same from a seed. Each folder is one role, and an event
@@ -7,15 +7,14 @@
 //! 1. The `sequencer` cuts it into a batch, reads that batch back from the order log, and has the
 //!    application declare its keys. An event that comes over HTTP is first `posted` to its lane,
 //!    and one from a Kafka client comes through `topics`.
-//! 2. The `planner` forms the epoch's conflict groups.
-//! 3. Each `owner` lends its rows.
-//! 4. An `executor` runs the event's group, and returns the rows.
+//! 2. Each `owner` lends the rows that no other event shares to the event's lane, which runs it.
+//! 3. The `hub` runs the events that share rows, in their serial order.
+//! 4. The owners take the changed rows back.
 //! 5. The `sequencer` makes its result, which waits until the lane holds a receipt for it. The
 //!    `ledgerline-publisher` crate then writes it exactly once.
 //! 6. What it has emitted and changed goes to the shards that hold those `outputs`.
 //!
-//! `groups` follows one epoch through those roles. A layout may instead name the `hub`, which replaces
-//! steps 2 to 4. The `exchange` moves their payloads between
+//! The folder `hub` has steps 2 to 4. The `exchange` moves their payloads between
 //! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
 //! may answer while a deploy is under way. `timers` finds the timers that are due. Work that needs no state runs as
 //! `jobs`, on any thread. `io` is the contract with the shell, and `replica` routes each input.
@@ -28,9 +27,7 @@ mod builds;
 mod context;
 mod covered;
 mod exchange;
-mod executor;
 mod frames;
-mod groups;
 mod guard;
 mod hub;
 mod io;
@@ -38,19 +35,16 @@ mod jobs;
 mod outputs;
 mod owner;
 mod part;
-mod planner;
 mod posted;
 mod replica;
 mod report;
 mod saving;
-mod scheduler;
 mod schemas;
 mod search;
 mod sequencer;
 mod setup;
 mod shard;
 mod spill;
-mod threads;
 mod timers;
 mod topics;
 mod transaction;
@@ -70,7 +64,6 @@ pub use replica::Replica;
 pub use report::{Awaited, Report, StreamCounts, TimersReport, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
-pub use threads::Threads;
 pub use timers::{FoundTimers, TimerSearch};
 pub use topics::courier::PRODUCE_PATIENCE;
 pub use topics::{Shown, TopicsPart};

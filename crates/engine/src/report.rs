@@ -159,8 +159,6 @@ pub struct Trace {
     pub all_events: u32,
     /// Events in the largest group. With the hub, those that ran there, which only its shard knows.
     pub largest_group: u32,
-    /// Whether the next epoch could lend before this one had returned.
-    pub forwards_rows: bool,
     /// With the hub, how many epochs may be lent at once.
     pub lent_epochs: u32,
     /// Whether it declared too much to be planned, so that one executor ran it all.
@@ -171,8 +169,6 @@ pub struct Trace {
     pub rounds: u32,
     /// How many of this shard's executors had work, or how many parts the hub's had if there were several.
     pub executors: u8,
-    /// Whether any of them forwarded rows before it had encoded the others.
-    pub forwarded_ahead: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.
@@ -185,8 +181,6 @@ pub struct Trace {
     pub logged: Option<Duration>,
     /// When they were all declared.
     pub declared: Option<Duration>,
-    /// As the planner, when every lane's declaration was here.
-    pub gathered: Option<Duration>,
     /// When its part of the plan arrived.
     pub planned: Option<Duration>,
     /// When its rows were in memory.

@@ -8,7 +8,7 @@ use ledgerline_protocol::receipt::Round;
 use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Scan, Settings, Spillable};
 
 use crate::context::Urgency;
-use crate::{KeyFilter, Spill, Threads};
+use crate::{KeyFilter, Spill};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -28,8 +28,6 @@ pub struct Setup {
     pub settings: Settings,
     /// Where the rows and results of oversized epochs wait for a checkpoint.
     pub spill: Spill,
-    /// The threads that share the work on the shard's rows. Results never depend on them.
-    pub threads: Threads,
     /// Tells which keys the state store has no row under.
     pub filter: KeyFilter,
     /// What its [receipts](ledgerline_protocol::Receipt) say of it.

@@ -25,11 +25,6 @@ impl Shard {
         self.rows.put_back(range, self.timers.as_mut(), &mut self.context);
     }
 
-    /// The same for the ranges that have been used at home.
-    pub fn tend_ranges(&mut self) {
-        self.rows.tend(self.timers.as_mut(), &mut self.context);
-    }
-
     /// Notes what all lanes' batches together say of an epoch.
     pub fn learn_of(
         &mut self,

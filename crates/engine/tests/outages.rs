@@ -120,7 +120,6 @@ impl Ledger {
                 node: node(shard),
                 settings: settings.clone(),
                 spill: Default::default(),
-                threads: Default::default(),
                 filter: Default::default(),
                 issuer: issuer.clone(),
             };

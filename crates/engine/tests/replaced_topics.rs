@@ -43,7 +43,6 @@ fn replica(prepare: impl FnOnce(&Layout) -> Checkpoint) -> Replica {
         node: NodeId { shard: ShardId(0), replica: 0 },
         settings: Settings { epochs_in_flight: 8, ..Default::default() },
         spill: Default::default(),
-        threads: Default::default(),
         filter: Default::default(),
         issuer: Default::default(),
     };

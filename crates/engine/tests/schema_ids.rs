@@ -94,7 +94,6 @@ impl Node {
                 ..Settings::default()
             },
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };

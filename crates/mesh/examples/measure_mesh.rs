@@ -92,8 +92,10 @@ fn echo(node: &Node) {
 /// Returns how long the sending took, and how long it took for all echoes to come.
 fn round(node: &Node, peers: &[NodeId], number: u32, body: &bytes::Bytes) -> (Duration, Duration) {
     let epoch = Epoch(number.into());
-    let payload =
-        Payload::new(Name { epoch, slice: 0, step: Step::Return, from: 0, to: 0 }, body.clone());
+    let payload = Payload::new(
+        Name { epoch, slice: 0, step: Step::LateReturn, from: 0, to: 0 },
+        body.clone(),
+    );
     let started = Instant::now();
     for &peer in peers {
         node.mesh.handle(MeshCommand::Send(peer, Message::Payload(payload.clone())));

@@ -216,6 +216,6 @@ fn retire(state: &mut MutexGuard<State>, epoch: Epoch) {
 
 fn take_up_to<T>(all: &mut BTreeMap<Name, T>, epoch: Epoch) -> BTreeMap<Name, T> {
     let later =
-        all.split_off(&Name { epoch: epoch.next(), slice: 0, step: Step::Declare, from: 0, to: 0 });
+        all.split_off(&Name { epoch: epoch.next(), slice: 0, step: Step::Pages, from: 0, to: 0 });
     std::mem::replace(all, later)
 }

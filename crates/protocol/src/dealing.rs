@@ -106,7 +106,7 @@ impl Layout {
         self.keep_outputs_of(running);
         self.schemas.clone_from(&running.schemas);
         if self.shards == running.shards {
-            (self.halves_shards, self.deals_timers) = (running.halves_shards, running.deals_timers);
+            self.deals_timers = running.deals_timers;
         }
         let moved = if self.lanes == running.lanes { running.moved.clone() } else { Vec::new() };
         Layout { retired_lanes: running.lanes_ever().saturating_sub(self.lanes), moved, ..self }

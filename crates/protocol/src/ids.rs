@@ -38,11 +38,6 @@ number! {
 }
 
 number! {
-    /// A place where some of an epoch's groups run, on one thread of one shard.
-    ExecutorId(u16)
-}
-
-number! {
     /// One partition of the order log.
     LaneId(u16)
 }

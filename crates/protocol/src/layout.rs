@@ -8,34 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::schemas::TopicSchema;
 use crate::{
-    Epoch, ExecutorId, LaneId, Limits, NodeId, OutputId, OutputKind, OutputTopic, Partition,
-    RangeId, RequestKey, ShardId, StreamRoute,
+    LaneId, Limits, NodeId, OutputId, OutputKind, OutputTopic, Partition, RangeId, RequestKey,
+    ShardId, StreamRoute,
 };
-
-/// A ledger with fewer shards than this has several executors on each. With so many, running an
-/// epoch takes no longer than lending its rows and taking them back.
-pub const LEAST_EXECUTORS: u16 = 4;
 
 /// The most [lent epochs](Layout::lent_epochs). No more are ever open at once.
 pub const MOST_LENT_EPOCHS: u8 = 32;
-
-/// How an epoch's events get their rows. No result depends on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Scheduler {
-    /// A planner forms each epoch's conflict groups, and executors run them.
-    #[default]
-    Planner,
-    /// An event that shares no row runs in its lane, and the others on the hub. It lacks some features
-    /// so far, so it is off by default. journal/hub.md has what it gains.
-    Hub,
-}
-
-impl Scheduler {
-    fn is_planner(&self) -> bool {
-        *self == Scheduler::Planner
-    }
-}
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,22 +41,11 @@ pub struct Layout {
     /// The topics that are written in a schema.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schemas: Vec<TopicSchema>,
-    /// An epoch gets one executor for about this many events.
-    pub events_per_executor: u32,
-    /// With more shards than this, payloads for or from most of them go through relays.
-    pub relay_above_shards: u16,
-    /// Whether four to seven shards have two ranges each. Plans depend on that, so a layout that was
-    /// stored without it gets it only with another number of shards.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub halves_shards: bool,
     /// Whether its number of shards has given timers to other lanes, which makes a new [deal](crate::dealing).
     /// A layout that was stored without it made none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deals_timers: bool,
-    /// How events get their rows.
-    #[serde(default, skip_serializing_if = "Scheduler::is_planner")]
-    pub scheduler: Scheduler,
-    /// With the hub, an owner lends an epoch's rows once it has settled the epoch so many before it. A row
+    /// An owner lends an epoch's rows once it has settled the epoch so many before it. A row
     /// that one of the epochs between them may write goes to the hub.
     #[serde(default = "usual_lent_epochs", skip_serializing_if = "are_usual_lent_epochs")]
     pub lent_epochs: u8,
@@ -108,11 +75,7 @@ impl Default for Layout {
             outputs: Vec::new(),
             routes: Vec::new(),
             schemas: Vec::new(),
-            events_per_executor: 1500,
-            relay_above_shards: 48,
-            halves_shards: false,
             deals_timers: false,
-            scheduler: Scheduler::default(),
             lent_epochs: usual_lent_epochs(),
             limits: Limits::default(),
         }
@@ -129,18 +92,10 @@ impl Layout {
             dealt += u64::from(stream.partitions);
             first as u16
         });
-        let (first_lanes, halves_shards) = (first_lanes.collect(), (4..8).contains(&shards));
+        let first_lanes = first_lanes.collect();
         let deals_timers = application.has_timers();
-        Layout {
-            shards,
-            replicas,
-            lanes,
-            first_lanes,
-            halves_shards,
-            deals_timers,
-            ..Layout::default()
-        }
-        .with_outputs_of(application)
+        Layout { shards, replicas, lanes, first_lanes, deals_timers, ..Layout::default() }
+            .with_outputs_of(application)
     }
 
     /// Every shard, in order.
@@ -190,7 +145,6 @@ impl Layout {
                 .moved
                 .iter()
                 .all(|(it, lane)| it.output == OutputKind::Results && lane.0 < self.lanes)
-            && self.events_per_executor > 0
             && (1..=MOST_LENT_EPOCHS).contains(&self.lent_epochs)
             && self.has_sound_outputs()
     }
@@ -213,16 +167,12 @@ impl Layout {
     }
 
     /// How many ranges the slots are cut into. Each shard has the same number. More ranges let more
-    /// threads lend at once, but take more messages between shards.
+    /// threads lend at once. Payloads are between shards, so they take no more messages.
     #[inline]
     pub fn ranges(&self) -> u16 {
         match self.shards {
-            // The hub's payloads are between shards, so more ranges take no more messages.
-            1 | 2 if self.scheduler == Scheduler::Hub => 16,
-            shards @ 3..=16 if self.scheduler == Scheduler::Hub => 4 * shards,
-            1 | 2 => 8,
-            3 => 6,
-            shards @ 4..8 if self.halves_shards => 2 * shards,
+            1 | 2 => 16,
+            shards @ 3..=16 => 4 * shards,
             shards => shards,
         }
     }
@@ -285,34 +235,14 @@ impl Layout {
         self.all_lanes().filter(move |&lane| self.sequencer_of(lane) == shard)
     }
 
-    /// What one batch's declared keys may take if its epoch is to be planned.
+    /// What one batch's declared keys may take before its later events wait to be declared on the hub.
     pub fn declared_bytes(&self) -> usize {
         self.limits.declared_bytes / usize::from(self.lanes)
-    }
-
-    /// Whether payloads for or from most shards go through relays.
-    pub fn has_relays(&self) -> bool {
-        self.shards > self.relay_above_shards
-    }
-
-    /// The most executors that an epoch can have. Each shard has the same number.
-    pub fn executors(&self) -> u16 {
-        LEAST_EXECUTORS.next_multiple_of(self.shards)
-    }
-
-    /// The shard that an executor runs on.
-    pub fn shard_of(&self, executor: ExecutorId) -> ShardId {
-        ShardId(executor.0 / (self.executors() / self.shards))
     }
 
     /// The shard that runs the events which share rows.
     pub fn hub(&self) -> ShardId {
         ShardId(0)
-    }
-
-    /// The shard that plans an epoch.
-    pub fn planner_of(&self, epoch: Epoch) -> ShardId {
-        ShardId((epoch.0 % u64::from(self.shards)) as u16)
     }
 }
 

@@ -43,12 +43,12 @@ pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};
-pub use ids::{Epoch, ExecutorId, LaneId, NodeId, OutputKind, Partition, RangeId, ShardId, Ticket};
-pub use layout::{LEAST_EXECUTORS, Layout, MOST_LENT_EPOCHS, Scheduler, range_of_slot};
+pub use ids::{Epoch, LaneId, NodeId, OutputKind, Partition, RangeId, ShardId, Ticket};
+pub use layout::{Layout, MOST_LENT_EPOCHS, range_of_slot};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{
-    Bundle, DueTimers, Hold, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
+    DueTimers, Hold, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
 };
 pub use metadata::Metadata;
 pub use outputs::{OutputId, OutputTopic};

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_protocol::{
-    Bundle, Epoch, Hop, Inquiry, LineResults, Message, Name, Payload, Post, PostOutcome, PostReply,
-    Reply, Request, RequestKey, Spillable, Step, Ticket,
+    Epoch, Inquiry, LineResults, Message, Name, Payload, Post, PostOutcome, PostReply, Reply,
+    Request, RequestKey, Spillable, Step, Ticket,
 };
 
 fn encoded(message: &Message) -> Bytes {
@@ -26,7 +26,6 @@ fn ran(first_line: u16, count: u16) -> Message {
 fn body_of(message: &Message) -> &Spillable {
     match message {
         Message::Payload(payload) => &payload.body,
-        Message::Bundle(bundle) => &bundle.payloads[0].body,
         Message::Replies(replies) => &replies[0].body,
         Message::PostReplies(replies) => match &replies[0].outcome {
             PostOutcome::Ran { results: LineResults::Text(text), .. } => text,
@@ -38,7 +37,7 @@ fn body_of(message: &Message) -> &Spillable {
 
 #[test]
 fn a_payload_holds_little_more_memory_than_its_length() {
-    let name = Name { epoch: Epoch(1), slice: 1, step: Step::Return, from: 2, to: 3 };
+    let name = Name { epoch: Epoch(1), slice: 1, step: Step::LateReturn, from: 2, to: 3 };
     let mut body = Vec::with_capacity(2 << 20);
     body.extend([9; 2000]);
     let kept = Payload::new(name, body).body.into_memory().try_into_mut().unwrap();
@@ -48,16 +47,13 @@ fn a_payload_holds_little_more_memory_than_its_length() {
 
 #[test]
 fn bodies_are_read_back_without_a_copy_and_a_payloads_is_sent_without_one() {
-    let name = Name { epoch: Epoch(300), slice: 1, step: Step::Lend, from: 2, to: 3 };
+    let name = Name { epoch: Epoch(300), slice: 1, step: Step::Loan, from: 2, to: 3 };
     let payload = Payload::new(name, vec![9; 1000]);
     let sent = Message::Payload(payload.clone()).encode(&mut Vec::new());
     assert_eq!(sent.as_ptr(), payload.body.open().as_ptr());
 
-    let bundle = Bundle { epoch: name.epoch, hop: Hop::Spread, payloads: vec![payload.clone()] };
     let replies = vec![Reply { number: 7, body: "rows".into() }];
-    for message in
-        [Message::Payload(payload), Message::Bundle(bundle), Message::Replies(replies), ran(0, 1)]
-    {
+    for message in [Message::Payload(payload), Message::Replies(replies), ran(0, 1)] {
         let bytes = encoded(&message);
         let decoded = Message::decode(&bytes).unwrap();
         assert_eq!(decoded, message);

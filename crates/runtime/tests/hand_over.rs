@@ -42,7 +42,6 @@ impl Bench<'_> {
             node: NODE,
             settings,
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };

@@ -51,9 +51,6 @@ struct Arguments {
     /// Has the nodes serve the topics, and Kafka clients produce to them and consume from them.
     #[arg(long, conflicts_with = "flawed")]
     native: bool,
-    /// Runs on the hub, and not on the planner.
-    #[arg(long)]
-    hub: bool,
     /// Scales the nodes' limits down, so that they reach slices, spills and backpressure.
     #[arg(long)]
     small_limits: bool,

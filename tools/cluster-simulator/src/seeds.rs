@@ -81,7 +81,6 @@ impl Run {
         command.args(arguments.change_lanes.then_some("--change-lanes"));
         command.args(arguments.pages.then_some("--pages"));
         command.args(arguments.indexes.then_some("--indexes"));
-        command.args(arguments.hub.then_some("--hub"));
         command.args(arguments.scopes.then_some("--scopes"));
         command.args(arguments.small_limits.then_some("--small-limits"));
         command.args(arguments.change_log.then_some("--change-log"));

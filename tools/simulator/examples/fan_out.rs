@@ -9,12 +9,9 @@ struct Arguments {
     /// The numbers of nodes, two to a shard.
     #[arg(default_values_t = [64, 128, 250, 500, 1000])]
     nodes: Vec<u16>,
-    /// How many executors an epoch has.
+    /// How many groups of events use a row of every shard.
     #[arg(long, default_value_t = 4)]
-    executors: usize,
-    /// Sends every payload straight to its receiver.
-    #[arg(long)]
-    without_relays: bool,
+    groups: usize,
     /// Kills one replica as counting begins.
     #[arg(long)]
     lose_replica: bool,
@@ -23,17 +20,14 @@ struct Arguments {
 fn main() {
     let arguments = Arguments::parse();
     let run = |&nodes: &u16| {
-        let mut scenario = Scenario::fan_out(nodes / 2, arguments.executors);
+        let mut scenario = Scenario::fan_out(nodes / 2, arguments.groups);
         scenario.loses_replicas = arguments.lose_replica;
-        if arguments.without_relays {
-            scenario.relay_above_shards = u16::MAX;
-        }
         let busiest = scenario.run().expect("the ledger keeps its promises").busiest_node_messages;
         let (epochs, median) = (busiest.len(), busiest[busiest.len() / 2]);
-        let (worst, ratio) = (busiest[epochs - 1], f64::from(median) / f64::from(nodes).sqrt());
+        let (worst, ratio) = (busiest[epochs - 1], f64::from(median) / f64::from(nodes));
         format!("{nodes:>5} {epochs:>7} {median:>7} {worst:>6} {ratio:>14.1}")
     };
-    println!("nodes  epochs  median  worst  median/√nodes");
+    println!("nodes  epochs  median  worst   median/nodes");
     let lines: Vec<_> = arguments.nodes.par_iter().map(run).collect();
     lines.iter().for_each(|line| println!("{line}"));
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Layout, Limits, Scheduler, Settings};
+use ledgerline_protocol::{Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::dice::{Dice, millis};
@@ -49,14 +49,8 @@ pub struct Scenario {
     pub replicas: u8,
     /// How many lanes there are.
     pub lanes: u16,
-    /// How many events an executor gets.
-    pub events_per_executor: u32,
-    /// The scheduler of each configuration in turn.
-    pub schedulers: Vec<Scheduler>,
-    /// How many epochs the hub's owners lend at once.
+    /// How many epochs owners lend at once.
     pub lent_epochs: u8,
-    /// With more shards than this, payloads go through relays.
-    pub relay_above_shards: u16,
     /// The bounds on an epoch's bytes, which are mostly tiny.
     pub limits: Limits,
     /// The reconfigurations that are approved during the storm, in order.
@@ -171,6 +165,9 @@ impl Scenario {
         for (settings, _) in &mut scenario.settings {
             settings.most_traces = dice.pick(&[0, 1, 8, settings.most_traces]);
         }
+        for (settings, _) in &mut scenario.settings {
+            settings.rows_per_job = dice.pick(&[0, 0, 8, settings.rows_per_job]);
+        }
         scenario
     }
 
@@ -180,16 +177,14 @@ impl Scenario {
         // The cost of an epoch grows with the nodes, so large clusters get shorter runs.
         let brevity = 1 + u64::from(shards) * u64::from(replicas) / 16;
         let fault_percent = dice.pick(&[0, 15, 30, 30, 60, 100]);
+        let chunk_events = dice.pick(&[1, 3, 10, Limits::default().chunk_events]);
         let mut scenario = Scenario {
             seed,
             limits: Limits::default(),
             shards,
             replicas,
             lanes,
-            events_per_executor: dice.pick(&[1, 3, 10, 1500]),
-            schedulers: vec![Scheduler::Planner],
-            lent_epochs: 1,
-            relay_above_shards: dice.pick(&[1, 48, 48]),
+            lent_epochs: dice.pick(&[1, 2, 3, 5, 9]),
             faults: Fault::ALL.into_iter().filter(|_| dice.percent(fault_percent)).collect(),
             loses_replicas: dice.percent(70),
             lost_percent: dice.pick(&[0, 0, 1, 5, 20]),
@@ -226,7 +221,7 @@ impl Scenario {
                 store: millis(dice.pick(&[2, 50, 400])),
             },
         };
-        scenario.limits = draw_limits(dice);
+        scenario.limits = Limits { chunk_events, ..draw_limits(dice) };
         for (settings, _) in &mut scenario.settings {
             settings.batch_work_bytes = usual_or(dice, settings.batch_work_bytes, &[300, 5_000]);
             settings.ahead_bytes = usual_or(dice, settings.ahead_bytes, &[0, 500]);
@@ -242,6 +237,7 @@ impl Scenario {
         let settings = Settings { checkpoint_interval: millis(2_000), ..Settings::default() };
         Scenario {
             course: Course::Failover,
+            lent_epochs: Layout::default().lent_epochs,
             limits: Limits::default(),
             storm: Duration::ZERO,
             settings: vec![(settings, usual_publisher_settings())],
@@ -278,15 +274,13 @@ impl Scenario {
         self.builds.iter().any(Option::is_some)
     }
 
-    /// Two replicas, eight lanes and the usual settings, under traffic that has every shard lend to
-    /// each of this many executors. It fills in [`Summary::busiest_node_messages`].
-    pub fn fan_out(shards: u16, executors: usize) -> Scenario {
+    /// Two replicas, eight lanes and the usual settings, under traffic in this many groups that each
+    /// use rows of every shard. It fills in [`Summary::busiest_node_messages`].
+    pub fn fan_out(shards: u16, groups: usize) -> Scenario {
         Scenario {
-            course: Course::FanOut { groups: executors },
+            course: Course::FanOut { groups },
             lanes: 8,
             partitions: vec![8],
-            events_per_executor: 1,
-            relay_above_shards: Layout::default().relay_above_shards,
             settings: vec![(Settings::default(), usual_publisher_settings())],
             ..Scenario::failover(0, shards, 2)
         }
@@ -421,19 +415,6 @@ impl Scenario {
         let (error_ms, until) = (dice.pick(&[1_000, 2_000]), millis(dice.pick(&[300, 2_000])));
         let wrong_clock = Some(WrongClock { machine: 0, error_ms, during: Duration::ZERO..until });
         Scenario { lanes: 1, storm: millis(5_000), wrong_clock, ..scenario }
-    }
-
-    /// The same scenario on the hub. In some runs every other configuration has the planner.
-    pub fn with_hub(mut self) -> Scenario {
-        let dice = &mut Dice::new(self.seed.rotate_left(16) ^ 69);
-        self.schedulers = vec![Scheduler::Hub];
-        self.schedulers.extend(dice.one_in(2).then_some(Scheduler::Planner));
-        self.lent_epochs = dice.pick(&[1, 2, 3, 5, 9]);
-        self.limits.chunk_events = dice.pick(&[1, 3, 10, self.limits.chunk_events]);
-        for (settings, _) in &mut self.settings {
-            settings.rows_per_job = dice.pick(&[0, 0, 8, settings.rows_per_job]);
-        }
-        self
     }
 
     /// An embedded ledger has no sources, and gives results only to its clients.

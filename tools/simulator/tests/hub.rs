@@ -1,14 +1,10 @@
-//! The hub under simulation. Replay a failing seed with `simulate SEED --hub --trace`, and its other options.
+//! The hub under simulation. Replay a failing seed with `simulate SEED --trace`, and its other options.
 
 use ledgerline_simulator::{Coverage, Flaw, Scenario};
 
 use crate::sweeps::run_all;
 
 mod sweeps;
-
-fn run_on_hub(scenarios: impl IntoIterator<Item = Scenario>) -> Coverage {
-    run_all(scenarios.into_iter().map(Scenario::with_hub))
-}
 
 fn assert_reached(coverage: &Coverage, least: u64, paths: &[&str]) {
     for what in paths {
@@ -20,7 +16,7 @@ fn assert_reached(coverage: &Coverage, least: u64, paths: &[&str]) {
 /// Replicas compare their payloads, so one whose marks differ after a restore halts the run.
 #[test]
 fn every_promise_holds_under_faults_and_a_restored_replica_has_the_marks_of_one_that_ran_on() {
-    let coverage = run_on_hub((0..600).map(Scenario::from_seed));
+    let coverage = run_all((0..600).map(Scenario::from_seed));
     let paths = [
         "crashes",
         "state syncs",
@@ -39,8 +35,8 @@ fn every_promise_holds_under_faults_and_a_restored_replica_has_the_marks_of_one_
 }
 
 #[test]
-fn every_feature_equals_the_serial_run_also_when_the_scheduler_changes() {
-    let coverage = run_on_hub((0..720).map(|seed| {
+fn every_feature_equals_the_serial_run() {
+    let coverage = run_all((0..720).map(|seed| {
         let mut scenario = Scenario::from_seed(seed);
         scenario.has_verdicts = seed % 5 == 0;
         match seed % 12 {
@@ -61,7 +57,7 @@ fn every_feature_equals_the_serial_run_also_when_the_scheduler_changes() {
 
 #[test]
 fn a_lone_node_looks_rows_up_where_they_are() {
-    let coverage = run_on_hub((0..240).map(|seed| {
+    let coverage = run_all((0..240).map(|seed| {
         let mut scenario = Scenario::with_shape(seed, 1, 1);
         scenario.has_verdicts = seed % 5 == 0;
         match seed % 4 {
@@ -78,7 +74,7 @@ fn a_lone_node_looks_rows_up_where_they_are() {
 #[test]
 fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
     for seed in 0..24 {
-        let mut scenario = Scenario::failover(seed, 4, 2).with_hub();
+        let mut scenario = Scenario::failover(seed, 4, 2);
         scenario.lent_epochs = 6;
         let wait = scenario.run().map(|summary| summary.longest_wait);
         assert!(wait.as_ref().is_ok_and(|wait| wait.as_millis() < 250), "seed {seed}: {wait:?}");
@@ -87,7 +83,7 @@ fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_sec
 
 #[test]
 fn an_application_that_is_not_deterministic_halts_the_ledger() {
-    run_on_hub(
+    run_all(
         (0..120).zip(Flaw::ALL.into_iter().cycle()).map(|(seed, flaw)| {
             Scenario::with_shape(seed, 1 + (seed % 4) as u16, 2).with_flaw(flaw)
         }),
@@ -97,7 +93,5 @@ fn an_application_that_is_not_deterministic_halts_the_ledger() {
 #[test]
 fn it_runs_on_up_to_64_shards() {
     let shards = [1, 2, 3, 5, 16, 17, 31, 49, 64];
-    run_on_hub(
-        shards.map(|shards| Scenario::with_shape(shards.into(), shards, 1).without_faults()),
-    );
+    run_all(shards.map(|shards| Scenario::with_shape(shards.into(), shards, 1).without_faults()));
 }

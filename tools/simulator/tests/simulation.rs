@@ -55,12 +55,11 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "results recalled",
         "rows flushed",
         "parts set aside",
-        "rows forwarded",
         "rows spilled",
         "searches for receipts",
         "source records lost",
         "sources paused",
-        "rows forwarded ahead",
+        "epochs with events both in their lanes and on the hub",
         "executors side by side",
         "executors side by side in slices",
         "twins",
@@ -127,7 +126,11 @@ fn scans_appends_and_look_ups_equal_the_serial_run_beside_every_other_feature() 
     }));
     let rounds = ["beside other executors", "in sliced epochs", "in unplanned epochs"];
     let rounds = rounds.map(|kind| format!("rounds {kind}"));
-    for what in rounds.iter().map(String::as_str).chain(["rows flushed", "rows forwarded"]) {
+    for what in rounds
+        .iter()
+        .map(String::as_str)
+        .chain(["rows flushed", "epochs with events both in their lanes and on the hub"])
+    {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 100, "the seeds show `{what}` only {count} times");
     }
@@ -172,7 +175,13 @@ fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys()
             _ => scenario.with_builds(),
         }
     }));
-    for what in ["empty pages", "full pages", "last pages", "rows flushed", "rows forwarded"] {
+    for what in [
+        "empty pages",
+        "full pages",
+        "last pages",
+        "rows flushed",
+        "epochs with events both in their lanes and on the hub",
+    ] {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 100, "the seeds show `{what}` only {count} times");
     }
@@ -432,17 +441,16 @@ fn an_application_that_is_not_deterministic_halts_the_ledger() {
     }));
 }
 
-/// Four times the nodes may cost twice the messages and a little; without relays they cost four times.
+/// The hub's shard exchanges a few payloads with every other, however many events share rows.
 #[test]
-fn the_busiest_nodes_messages_per_epoch_grow_with_the_square_root_of_the_node_count() {
-    let runs = [(64, 4), (256, 4), (256, 12)].par_iter().map(|&(shards, executors)| {
-        let summary = Scenario::fan_out(shards, executors).run().expect("answers are right");
+fn the_busiest_nodes_messages_per_epoch_grow_no_faster_than_the_node_count() {
+    let runs = [(64, 4), (256, 4), (256, 12)].par_iter().map(|&(shards, groups)| {
+        let summary = Scenario::fan_out(shards, groups).run().expect("answers are right");
         let busiest = summary.busiest_node_messages;
         assert!(busiest.len() >= 20, "only {} epochs were counted", busiest.len());
-        // The median would leap by a quarter, as two executors share a relay in about half the epochs.
         f64::from(busiest.iter().sum::<u32>()) / busiest.len() as f64
     });
-    let [small, large, more_executors] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
-    assert!(large < 2.2 * small, "{small} messages on 128 nodes, and {large} on 512");
-    assert!(more_executors < 1.5 * large, "{large} for 4 executors, and {more_executors} for 12");
+    let [small, large, more_groups] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
+    assert!(large < 4.0 * small, "{small} messages on 128 nodes, and {large} on 512");
+    assert!(more_groups < 1.5 * large, "{large} for 4 groups, and {more_groups} for 12");
 }

@@ -13,6 +13,7 @@ const WEEK_SECONDS: u64 = 7 * 24 * 3600;
 /// - `machine`: it changes only how one process reaches others, how fast it is, or what it checks.
 /// - `layout`: the ledger's identity or its record of log servers has it. A command changes it.
 /// - `settings`: [`LedgerSettings`] has it.
+/// - `unused`: it is accepted, so that files written for the last release still load.
 macro_rules! kinds {
     ($($section:ident { $($kind:ident: [$($field:ident),*],)* })*) => {
         $(const _: fn($section) = |$section { $($($field: _,)*)* }| {};)*
@@ -64,7 +65,8 @@ kinds! {
         machine: [memory_mib, allow_exceeding_memory, cores, epoch_interval_ms, epoch_events,
             epochs_in_flight, offer_from_bytes, checkpoint_mib, checkpoint_interval_ms,
             posted_backlog_events, scaled_down],
-        layout: [events_per_executor, relay_above_shards, scheduler, lent_epochs],
+        layout: [lent_epochs],
+        unused: [events_per_executor, relay_above_shards],
         settings: [idempotency_window_s],
     }
     LogServerConfig {

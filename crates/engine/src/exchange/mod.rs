@@ -9,20 +9,16 @@
 //! for whatever it still lacks (`waiting`).
 
 mod peers;
-mod relay;
 mod sending;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{
-    Bundle, Epoch, Hop, Message, Name, NodeId, Payload, Progress, Spillable, Step,
-};
+use ledgerline_protocol::{Epoch, Message, Name, NodeId, Progress, Spillable, Step};
 
 use self::peers::Peers;
 pub(crate) use self::peers::TOLD_AT_ONCE;
-use self::relay::{Grid, Relay};
 pub(crate) use self::waiting::Gather;
 use self::waiting::Wanted;
 use crate::context::Context;
@@ -35,8 +31,6 @@ const INDEX_ENTRY_BYTES: u64 = 128;
 
 pub(crate) struct Exchange {
     pub peers: Peers,
-    /// `None` if there are too few shards to be worth a hop.
-    relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
     /// The payloads that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
@@ -55,11 +49,6 @@ pub(crate) struct Exchange {
     kept_bytes: u64,
     /// The size of the payloads that have arrived and are not yet used.
     unused_bytes: usize,
-    /// Relayed payloads up to this epoch came too early. Which of their senders is alive is not
-    /// known.
-    dropped_from_relays: Epoch,
-    /// Who has asked for payloads that may not be made yet.
-    promised: BTreeMap<Name, BTreeSet<NodeId>>,
 }
 
 struct Seen {
@@ -83,10 +72,8 @@ enum Content {
 
 impl Exchange {
     pub fn new(context: &Context) -> Exchange {
-        let layout = context.layout();
         Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
-            relay: layout.has_relays().then(|| Relay::new(Grid::new(layout.shards))),
             seen: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,
@@ -97,27 +84,7 @@ impl Exchange {
             kept_counts: BTreeMap::new(),
             kept_count: 0,
             unused_bytes: 0,
-            dropped_from_relays: Epoch(0),
-            promised: BTreeMap::new(),
         }
-    }
-
-    pub fn handle_bundle(
-        &mut self,
-        from: NodeId,
-        bundle: Bundle,
-        context: &mut Context,
-    ) -> Result<(), Stop> {
-        let epoch = bundle.epoch;
-        if bundle.hop == Hop::Deliver {
-            return bundle.payloads.into_iter().try_for_each(|Payload { name, digest, body }| {
-                self.receive(from, (name, digest), Some(body), context)
-            });
-        }
-        let Some(relay) = &mut self.relay else { return Ok(()) };
-        relay.pass_on(from, bundle, context.layout())?.into_iter().try_for_each(|(to, payloads)| {
-            self.send_bundle(to, Bundle { epoch, hop: Hop::Deliver, payloads }, context)
-        })
     }
 
     /// Takes in a copy of a payload, or only its digest.
@@ -140,10 +107,7 @@ impl Exchange {
             self.peers.note_useful(from);
         }
         if name.epoch > context.window_end() {
-            match from.shard == sender {
-                true => self.peers.note_dropped(from, name.epoch),
-                false => self.dropped_from_relays = self.dropped_from_relays.max(name.epoch),
-            }
+            self.peers.note_dropped(from, name.epoch);
             return Ok(());
         }
         let content = self.seen.get(&name).map(|seen| &seen.content);
@@ -154,7 +118,7 @@ impl Exchange {
         if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
             let body = body.map(|body| match name.step {
                 // These are held until every lane's have come.
-                Step::Events | Step::Emit => context.setup.spill_if_over_share(body),
+                Step::Work | Step::Emit => context.setup.spill_if_over_share(body),
                 _ => context.setup.spill_if_huge(body),
             });
             let was_wanted = self.wanted.contains_key(&name);
@@ -206,7 +170,6 @@ impl Exchange {
         for (node, digests) in std::mem::take(&mut self.digests) {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
         }
-        self.promised.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             if let Content::Arrived(body) = entry.remove().content {
@@ -226,15 +189,6 @@ impl Exchange {
     /// Tells every peer of this replica's progress in turn, a few at a time.
     pub fn tell_progress(&mut self, progress: Progress, context: &mut Context) {
         context.tell(self.peers.next_to_tell(), Message::Progress(progress));
-    }
-
-    /// Tells enough peers at once that all will know after they have done the same.
-    pub fn spread_progress(&mut self, progress: Progress, context: &mut Context) {
-        let (layout, this) = (context.layout(), context.shard());
-        let grid = self.relay.as_ref().map(|relay| relay.grid);
-        let near = |node: &NodeId| grid.is_none_or(|grid| grid.are_neighbours(this, node.shard));
-        let peers: Vec<_> = layout.all_nodes().filter(near).collect();
-        context.tell(peers, Message::Progress(progress));
     }
 
     /// The size of the payloads that must be kept until another checkpoint is complete.

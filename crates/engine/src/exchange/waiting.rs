@@ -45,7 +45,6 @@ impl Exchange {
                     (Some(Content::Dropped), _) | (_, Some(_)) => context.now,
                     // The sender is ahead within the epoch, and has probably sent this in vain too.
                     _ if self.was_asked_for_slice_before(name) => context.now,
-                    _ if name.epoch <= self.dropped_from_relays => context.now,
                     (_, None) => context.now + context.settings().ask_after,
                 };
             self.wanted.insert(name, Wanted { ask_at, times_asked: 0, asked_only: None });

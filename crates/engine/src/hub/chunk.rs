@@ -193,3 +193,64 @@ pub(super) fn declare(
     (chunk.transactions, chunk.envelopes) = (transactions.into(), declarer.finish());
     Ok(chunk)
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_api::erased::StreamId;
+    use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
+    use ledgerline_formats::{Format, Schema, avro};
+    use ledgerline_protocol::batch::Sections;
+    use ledgerline_protocol::{ChunkBuilder, NodeId, Partition, Position, ShardId, StreamRoute};
+
+    use super::*;
+    use crate::guard::Unguarded;
+
+    #[derive(serde::Deserialize)]
+    struct Any(serde::de::IgnoredAny);
+
+    impl Event for Any {
+        type Output = ();
+
+        fn declare(&self, _: &mut Keys) {}
+
+        fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_batch_keeps_only_its_share_of_decoded_events_however_many_partitions_it_has() {
+        let stream = StreamId(0);
+        let application = Application::builder("desk", 1).stream::<Any>("all", 8).build().unwrap();
+        let route = StreamRoute { uses_registry: true, ..StreamRoute::from_source(stream, "all") };
+        let mut layout = Layout { routes: vec![route], ..Layout::new(&application, 1, 1, 1) };
+        layout.limits.declared_bytes = 1 << 20;
+        let setup = Setup {
+            layout,
+            application: application.into(),
+            ledger: 1,
+            configuration: 0,
+            node: NodeId { shard: ShardId(0), replica: 0 },
+            settings: Default::default(),
+            spill: Default::default(),
+            filter: Default::default(),
+            issuer: Default::default(),
+        };
+        let runs = Vec::from_iter((0..8).map(|index| {
+            let (mut chunk, partition) =
+                (ChunkBuilder::default(), Partition::of_source(stream, index));
+            (0..100).for_each(|offset| chunk.push(offset, Some(&[0, 0, 0, 0, 1, 0])));
+            vec![chunk.finish(partition, Position::START, Position::new(0, 100))]
+        }));
+        let types = vec![avro::Type::Enum(vec!["x".repeat(16_000)])];
+        let schema = Schema::new(Format::Avro(avro::Schema { types, root: 0 })).unwrap();
+        let sections = Sections { runs: &runs, schemas: &[(1, Ok(schema))], ..Sections::default() };
+        let batch = Batch::decode(1, &Batch::encode(1, Header::default(), sections).0);
+        let batch = batch.unwrap().unwrap();
+        let declare = |cut| declare(&setup, (&batch, &cut), &Unguarded).ok().unwrap();
+        let chunks = Vec::from_iter(cut(&batch, &setup.layout).into_iter().map(declare));
+        assert_eq!(chunks.iter().map(|chunk| chunk.ends.len()).sum::<usize>(), 800);
+        let bytes: usize = chunks.iter().map(|chunk| chunk.transactions.len()).sum();
+        assert!(bytes < 1100 << 10, "{bytes}");
+    }
+}

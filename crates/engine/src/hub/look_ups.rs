@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::cells::LateReturn;
 use crate::Setup;
 use crate::covered::Covered;
-use crate::owner::rounds::run_on;
+use crate::owner::rows::run_on;
 
 const NOT_ASKED: Malformed = Malformed("a round has brought what was not asked for");
 

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Frame, LookUps, Progress, Slot, Span, TableId, table_of};
+use ledgerline_protocol::Scan;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{LEAST_EXECUTORS, Scan};
 
 use super::calls;
 use super::facts::Facts;
@@ -95,10 +95,10 @@ impl Runner {
         }
     }
 
-    /// One for the hub. All reads of an epoch may come to it, so it has the shares of several executors.
+    /// One for the hub. All reads of an epoch may come to it, so it has the shares of four chunks.
     pub fn for_hub(setup: &Setup, facts: Facts, spares: &SpareFrames) -> Runner {
         let mut runner = Runner::new(setup, facts, spares);
-        runner.read_share = runner.read_share.saturating_mul(LEAST_EXECUTORS.into());
+        runner.read_share = runner.read_share.saturating_mul(4);
         runner
     }
 

@@ -3,7 +3,7 @@
 //! Its writes travel to its sequencer in front of its outcome's frame. Receipts cover those rows
 //! already, so they do not depend on which tables have a feed.
 
-use ledgerline_api::erased::{Effects, table_of};
+use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 use crate::Setup;
@@ -43,27 +43,11 @@ impl<'a> Write<'a> {
     }
 }
 
-/// One transaction's writes, between [`Capture::note`] and [`Capture::put_outcome`].
+/// One transaction's writes, between [`Capture::note_write`] and [`Capture::put_outcome`].
 #[derive(Default)]
 pub(crate) struct Capture(Vec<u8>);
 
 impl Capture {
-    /// `before(i)` is the row of the `i`th declared key, as the transaction found it.
-    #[inline]
-    pub fn note<'r>(
-        &mut self,
-        setup: &Setup,
-        effects: &Effects,
-        before: impl Fn(usize) -> Option<&'r [u8]>,
-    ) {
-        if setup.layout.outputs.is_empty() {
-            return;
-        }
-        for (index, after) in effects.writes() {
-            self.note_write(setup, Write { key: effects.key(index), before: before(index), after });
-        }
-    }
-
     #[inline]
     pub fn note_write(&mut self, setup: &Setup, write: Write) {
         let Some(table) = write.key.first().map(|_| table_of(write.key)) else { return };

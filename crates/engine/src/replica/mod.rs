@@ -22,12 +22,12 @@ use self::leaving::Leavers;
 use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
+use crate::hub::Roles;
 use crate::outputs::{ExpiringRows, Outputs};
 use crate::owner::rows::Rows;
 use crate::owner::rows::SlotCopies;
 use crate::posted::gateway::Courier;
 use crate::saving::Saving;
-use crate::scheduler::Scheduler;
 use crate::sequencer::batches::Batches;
 use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
@@ -50,7 +50,7 @@ pub struct Replica {
     lanes: Vec<Lane>,
     gateway: Courier,
     producers: ProduceCourier,
-    scheduler: Scheduler,
+    roles: Roles,
     /// `None` unless the shard holds a partition of an output.
     outputs: Option<Outputs>,
     saving: Saving,
@@ -124,7 +124,7 @@ impl Replica {
             lanes,
             gateway: Courier::default(),
             producers: ProduceCourier::default(),
-            scheduler: Scheduler::new(&shard),
+            roles: Roles::new(&shard),
             outputs: None,
             cadence: Cadence::default(),
             saving: Saving::new(done, now),
@@ -250,11 +250,11 @@ impl Replica {
             while let Some(batch) =
                 self.shard.batches.next_to_declare(lane, &mut self.shard.context)
             {
-                self.scheduler.declare(batch, &mut self.shard);
+                self.roles.declare(batch, &mut self.shard);
             }
         }
-        if let Some(epoch) = self.scheduler.next_news(&mut self.shard) {
-            self.scheduler.handle_payloads(epoch, &mut self.shard)?;
+        if let Some(epoch) = self.shard.exchange.next_news().or_else(|| self.roles.next_news()) {
+            self.roles.handle_payloads(epoch, &mut self.shard)?;
             self.outputs
                 .iter_mut()
                 .try_for_each(|it| it.handle_payloads(epoch, &mut self.shard))?;
@@ -271,7 +271,7 @@ impl Replica {
             return Ok(true);
         }
         self.shard.context.awaits_uploads = self.saving.is_overrun(&self.shard.context);
-        if self.scheduler.step(&mut self.shard)? || self.offer_timers() {
+        if self.roles.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }
         let bid = self.shard.context.builds.bid;
@@ -299,7 +299,7 @@ impl Replica {
                 epoch,
                 OpenEpoch { trace, running_jobs: 0, moved_at: context.now, shown: Vec::new() },
             );
-            self.scheduler.open(epoch, shard);
+            self.roles.open(epoch, shard);
             self.outputs.iter_mut().for_each(|outputs| outputs.open(epoch, shard));
         }
     }
@@ -317,7 +317,7 @@ impl Replica {
             || !batches.is_done_with(epoch)
             || !rows.are_fetched(epoch)
             || self.outputs.as_ref().is_some_and(|outputs| !outputs.is_done_with(epoch))
-            || !self.scheduler.close(epoch)
+            || !self.roles.close(epoch)
         {
             return false;
         }
@@ -330,7 +330,7 @@ impl Replica {
             results.extend(outputs.close(epoch, &mut lanes, context.layout()));
         }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
-        self.cadence.handle_done(&trace, context.layout().shards);
+        self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
         self.stands_still_at = context.now + STANDSTILL;
         context.builds.note_done(epoch);
@@ -373,7 +373,7 @@ impl Replica {
         }
         if self.stands_still_at <= now {
             self.stands_still_at = Duration::MAX;
-            self.shard.exchange.spread_progress(self.progress(), &mut self.shard.context);
+            self.shard.context.tell_everyone(Message::Progress(self.progress()));
         }
         if self.saving.state_sync_at(&self.shard) <= now {
             self.ended = true;

@@ -29,7 +29,7 @@ impl Replica {
     /// Delivers what the courier and the lanes have to say, and returns whether there was anything.
     pub(super) fn carry_produced(&mut self) -> bool {
         let (context, mut own) = (&mut self.shard.context, Vec::new());
-        let (this, last_final) = (context.setup.node, self.scheduler.last_final(context));
+        let (this, last_final) = (context.setup.node, self.roles.last_final(context));
         let mut sendings = self.producers.poll(context);
         for lane in &mut self.lanes {
             let (id, intake) = (lane.id(), &mut lane.sequencer.intakes.produced);
@@ -70,12 +70,7 @@ impl Replica {
             Message::ProduceInquiry(lane, copies) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {
                     let intake = &mut lane.sequencer.intakes.produced;
-                    intake.handle_inquiry(
-                        from,
-                        copies,
-                        self.scheduler.last_final(context),
-                        context,
-                    );
+                    intake.handle_inquiry(from, copies, self.roles.last_final(context), context);
                 }
             }
             Message::ProduceWithdrawal(lane, numbers) => {

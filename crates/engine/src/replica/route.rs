@@ -8,10 +8,9 @@ use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Prop
 use super::Replica;
 use crate::jobs::Product;
 use crate::sequencer::declare::Declared;
-use crate::sequencer::dispatch::Dispatch;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
-use crate::{Awaited, Finished, Input, LogCommand, Output, Stop};
+use crate::{Awaited, Finished, Input, LogCommand, MeshCommand, Output, Stop};
 
 impl Replica {
     pub(super) fn route(&mut self, input: Input) -> Result<(), Stop> {
@@ -55,7 +54,7 @@ impl Replica {
             Input::Fetched(fetched) => {
                 context.trace(fetched.epoch).fetched = Some(context.now);
                 context.note_arrival(fetched.epoch, Awaited::Rows);
-                self.scheduler.handle_fetched(fetched, &mut self.shard)?;
+                self.roles.handle_fetched(fetched, &mut self.shard)?;
             }
             Input::TimersFound(found) => {
                 self.shard.timers.as_mut().expect("it has searched").handle_found(found, context);
@@ -152,7 +151,7 @@ impl Replica {
     ) -> Result<(), Stop> {
         let Shard { context, exchange, .. } = &mut self.shard;
         match message {
-            Message::Payload(_) | Message::Bundle(_) | Message::Digests(_) | Message::Offer(..)
+            Message::Payload(_) | Message::Digests(_) | Message::Offer(..)
                 if !context.builds.takes_from(from, pedigree) => {}
             Message::Payload(payload) => {
                 exchange.receive(
@@ -162,7 +161,6 @@ impl Replica {
                     context,
                 )?;
             }
-            Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
                     .into_iter()
@@ -172,7 +170,7 @@ impl Replica {
                 exchange.handle_offer(from, (name, digest), bytes, context)?;
             }
             Message::Cover => exchange.peers.cover(from, context.now),
-            Message::Want(names) => exchange.handle_want(from, names, context),
+            Message::Want(names) => context.mesh(MeshCommand::Resend(from, names)),
             Message::Progress(progress) => self.handle_progress(from, pedigree, progress),
             Message::Begun(epoch) => context.learn_begun(epoch),
             Message::Appending(lane, epoch) => {
@@ -216,37 +214,15 @@ impl Replica {
         let shard = &mut self.shard;
         shard.context.outputs.extend(finished.take_sequel().map(Output::Job));
         let Finished { epoch, product, is_counted, .. } = finished;
-        let has_sequel = matches!(product, Ok(Product::Forwarded(..)));
-        if is_counted && !has_sequel {
+        if is_counted {
             shard.context.open_epoch(epoch).running_jobs -= 1;
         }
         shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
-            Product::Declared(lane, declared, transactions) => {
-                shard.send(transactions.for_planner.clone())?;
-                self.handle_declared((epoch, lane), declared, Some(Dispatch::new(transactions)))
-            }
-            Product::Hub(product) => {
-                match self.scheduler.hub().handle_product(epoch, product, shard)? {
-                    Some((lane, declared)) => self.handle_declared((epoch, lane), declared, None),
-                    None => Ok(()),
-                }
-            }
-            Product::Planned(planned) => {
-                shard.context.trace(epoch).sample = planned.sample;
-                shard.exchange.spread(epoch, planned.parts, &mut shard.context)
-            }
-            Product::Split(lane, split) => {
-                self.scheduler.planner().handle_split(epoch, lane, split, shard)
-            }
-            Product::Prepared(slices) => {
-                self.scheduler.planner().handle_prepared(epoch, slices, shard)
-            }
-            Product::Loaded(run) => self.scheduler.planner().handle_loaded(epoch, run, shard),
-            Product::Forwarded(holder, forwards, _) => {
-                self.scheduler.planner().handle_forwarded(epoch, holder, forwards, shard)
-            }
-            Product::Executed(it) => self.scheduler.planner().handle_executed(epoch, it, shard),
+            Product::Hub(product) => match self.roles.handle_product(epoch, product, shard)? {
+                Some((lane, declared)) => self.handle_declared((epoch, lane), declared),
+                None => Ok(()),
+            },
             Product::Answers(lane, answers) => {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
@@ -268,7 +244,6 @@ impl Replica {
         &mut self,
         (epoch, lane): (Epoch, LaneId),
         declared: Declared,
-        dispatch: Option<Dispatch>,
     ) -> Result<(), Stop> {
         let shard = &mut self.shard;
         shard.context.trace(epoch).declared = Some(shard.context.now);
@@ -276,8 +251,8 @@ impl Replica {
             let size = (declared.event_keys, declared.event_bytes);
             lane.sequencer.handle_declared(declared.events(), size, &shard.context);
         }
-        shard.batches.handle_declared((epoch, lane), declared, dispatch);
-        self.scheduler.handle_payloads(epoch, shard)
+        shard.batches.handle_declared((epoch, lane), declared);
+        self.roles.handle_payloads(epoch, shard)
     }
 
     pub(super) fn handle_complete(&mut self, epoch: Epoch) {
@@ -288,7 +263,7 @@ impl Replica {
             self.saving.hand_over(self.vouched(), &mut self.shard.context);
             self.lanes.iter_mut().for_each(|lane| lane.sequencer.intakes.posts.retire(epoch));
             let progress = self.refresh_progress();
-            self.shard.exchange.spread_progress(progress, &mut self.shard.context);
+            self.shard.context.tell_everyone(Message::Progress(progress));
         }
     }
 

@@ -13,8 +13,7 @@ impl Replica {
         let Shard { timers: Some(timers), rows, context, .. } = &mut self.shard else {
             return false;
         };
-        let Some(News { due, alarm }) = timers.poll(self.scheduler.returned(), rows, context)
-        else {
+        let Some(News { due, alarm }) = timers.poll(self.roles.returned(), rows, context) else {
             return false;
         };
         let (node, lane) = (context.setup.node, context.layout().lane_of_timers(context.shard()));

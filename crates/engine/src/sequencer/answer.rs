@@ -11,8 +11,8 @@ use ledgerline_protocol::results::{CompactWriter, EventResult};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{
-    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Scheduler, Spillable,
-    StreamTopic, Ticket,
+    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, StreamTopic,
+    Ticket,
 };
 
 use crate::outputs::capture;
@@ -46,7 +46,7 @@ pub(crate) struct Answers {
     pub ran: (usize, usize),
     /// Of the outcomes and the writes. `None` if the batch gets no receipt.
     pub digest: Option<Digest>,
-    /// Whether the planner may have deferred other reads than the hub has, when it gave the batch its
+    /// Whether an older release may have deferred other reads than this one has, when it gave the batch its
     /// receipt. Only the digests of names can be compared then. Those cover all rows that were written.
     pub may_defer_otherwise: bool,
     pub results: Vec<Results>,
@@ -219,8 +219,7 @@ fn make_answers(
 /// Whether a scheduler could defer a read that has this outcome on the hub: it has none, or is large, or is
 /// of several rows. A small read of one row has its count first, and is always answered.
 fn may_be_deferred(outcome: &[u8], Setup { layout, .. }: &Setup) -> bool {
-    layout.scheduler == Scheduler::Hub
-        && (outcome.first() != Some(&1) || outcome.len() > layout.limits.small_read_bytes())
+    outcome.first() != Some(&1) || outcome.len() > layout.limits.small_read_bytes()
 }
 
 impl Answers {

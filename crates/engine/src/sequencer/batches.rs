@@ -1,23 +1,21 @@
 //! A shard's batches, from when its lanes read them until their epochs are done.
 //!
 //! ```text
-//! Unread -> Waiting -> Declaring -> Running -> Answering -> Answered -> Released
+//! Waiting -> Declaring -> Running -> Answering -> Answered -> Released
 //! ```
 
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{Epoch, LaneId, LaneState, Malformed, NodeId, Results, Spillable};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, NodeId, Results, Spillable};
 
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::jobs::Product;
-use crate::planner::plan::Route;
 use crate::posted::lines::Passage;
 use crate::sequencer::answer::{self, Answers, Outcomes};
-use crate::sequencer::declare::{Declared, Split};
-use crate::sequencer::dispatch::Dispatch;
+use crate::sequencer::declare::Declared;
 use crate::sequencer::pages::Pages;
 use crate::sequencer::receipts::ReceiptBook;
 use crate::{Awaited, LogCommand, Stop};
@@ -48,8 +46,6 @@ struct Stay {
     /// For each run, how many results its partition had before it.
     first_results: Vec<u64>,
     state_after: LaneState,
-    /// Where its transactions go, from the plan's arrival until they are sent.
-    route: Option<Route>,
     /// What the lane and the hub have come to, until its pages are here too.
     outcomes: Option<Outcomes>,
     /// How many slices of its outcomes the hub has sent with more to follow.
@@ -60,14 +56,11 @@ struct Stay {
 
 #[derive(Default)]
 enum Stage {
-    /// Only its route is here, since a sibling declared it first.
-    #[default]
-    Unread,
     /// Waits for room in the window and the memory.
     Waiting(Batch),
+    #[default]
     Declaring,
-    /// Only with the planner does it have a dispatch.
-    Running(Declared, Option<Dispatch>),
+    Running(Declared),
     Answering,
     /// Waits for its receipt, and for the lane's earlier epochs.
     Answered(Answers),
@@ -113,13 +106,13 @@ impl Batches {
         let most_keys = context.layout().declared_bytes();
         let most = most_keys.saturating_add(context.settings().batch_bytes);
         let bytes = |batch| match self.batches.get(&batch).map(|stay| &stay.stage) {
-            None | Some(Stage::Unread | Stage::Waiting(_) | Stage::Declaring) => most,
-            Some(Stage::Running(it, _)) => most.min(it.event_bytes.min(most_keys) + it.batch_bytes),
+            None | Some(Stage::Waiting(_) | Stage::Declaring) => most,
+            Some(Stage::Running(it)) => most.min(it.event_bytes.min(most_keys) + it.batch_bytes),
             Some(_) => 0,
         };
         let of_epoch = |&epoch: &Epoch| self.lanes.keys().map(move |&lane| (epoch, lane));
         let earlier = context.open.keys().flat_map(of_epoch).take_while(|&it| it < (epoch, lane));
-        // A widened window is of use only if its next epoch can be planned, which takes every lane.
+        // A widened window is of use only if its next epoch can be lent, which takes every lane.
         let is_next = epoch <= context.window_widened_to
             && earlier.clone().all(|batch| batch.0 == epoch || bytes(batch) == 0);
         epoch == context.done.next()
@@ -149,13 +142,8 @@ impl Batches {
         Some(batch)
     }
 
-    pub fn handle_declared(
-        &mut self,
-        (epoch, lane): (Epoch, LaneId),
-        declared: Declared,
-        dispatch: Option<Dispatch>,
-    ) {
-        self.stay(epoch, lane).stage = Stage::Running(declared, dispatch);
+    pub fn handle_declared(&mut self, (epoch, lane): (Epoch, LaneId), declared: Declared) {
+        self.stay(epoch, lane).stage = Stage::Running(declared);
     }
 
     /// A batch's transactions have run in its lane and on the hub.
@@ -167,30 +155,7 @@ impl Batches {
         self.stay(epoch, lane).slices = slices;
     }
 
-    pub fn handle_route(&mut self, epoch: Epoch, route: Route) -> Result<(), Malformed> {
-        if !self.lanes.contains_key(&route.lane) {
-            return Err(Malformed("the plan routes another sequencer's lane"));
-        }
-        let stay = self.batches.entry((epoch, route.lane)).or_default();
-        stay.route = Some(route);
-        Ok(())
-    }
-
-    /// A job has dealt a batch out.
-    pub fn handle_split(
-        &mut self,
-        (epoch, lane): (Epoch, LaneId),
-        split: Split,
-        exchange: &mut Exchange,
-        context: &mut Context,
-    ) -> Result<(), Stop> {
-        let Stage::Running(_, Some(dispatch)) = &mut self.stay(epoch, lane).stage else {
-            panic!("a batch runs until the transactions that it sends are answered");
-        };
-        dispatch.send((epoch, lane), split, exchange, context)
-    }
-
-    /// Sends out those of an epoch's batches that have routes, and answers those that have run.
+    /// Answers those of an epoch's batches that have run, and have their pages.
     pub fn advance(
         &mut self,
         epoch: Epoch,
@@ -198,19 +163,10 @@ impl Batches {
         context: &mut Context,
     ) -> Result<(), Stop> {
         for (&at, stay) in self.batches.range_mut((epoch, LaneId(0))..=(epoch, LaneId(u16::MAX))) {
-            let Stage::Running(_, dispatch) = &mut stay.stage else { continue };
-            if let Some((dispatch, route)) = dispatch.as_mut().zip(stay.route.take()) {
-                dispatch.split(at, route, exchange, context)?;
-            }
-            // An owner has no page before the plan exists, so none is asked for sooner.
-            let has_pages = dispatch.as_ref().is_none_or(Dispatch::is_sent)
+            let has_pages = matches!(stay.stage, Stage::Running(_))
                 && stay.pages.collect(at, exchange, context);
-            let outcomes = match dispatch {
-                Some(dispatch) => dispatch.collect(at, has_pages, exchange, context)?,
-                None => stay.outcomes.take_if(|_| has_pages),
-            };
-            let Some(outcomes) = outcomes else { continue };
-            let Stage::Running(declared, _) = std::mem::replace(&mut stay.stage, Stage::Answering)
+            let Some(outcomes) = stay.outcomes.take_if(|_| has_pages) else { continue };
+            let Stage::Running(declared) = std::mem::replace(&mut stay.stage, Stage::Answering)
             else {
                 unreachable!("it was running just now");
             };
@@ -267,12 +223,12 @@ impl Batches {
                 receipts.cover(epoch, (digest, answers.may_defer_otherwise), context)
             });
             if planted!("emits-leave-before-their-receipt") {
-                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
+                exchange.send_all(std::mem::take(&mut answers.parcels), context)?;
             }
             if covered.unwrap_or(Ok(true))? && epoch == released.next() {
                 *released = epoch;
                 context.trace(epoch).answered = Some(context.now);
-                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
+                exchange.send_all(std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
                 let Answers { replies, results, .. } = std::mem::take(answers);
@@ -287,11 +243,9 @@ impl Batches {
 
     /// For each batch that runs, how many slices of its outcomes have come with more to follow.
     pub fn slices(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
-        self.batches.iter().filter_map(|(&batch, stay)| match &stay.stage {
-            Stage::Running(_, Some(dispatch)) => Some((batch, dispatch.slices())),
-            Stage::Running(_, None) => Some((batch, stay.slices)),
-            _ => None,
-        })
+        let running =
+            self.batches.iter().filter(|(_, stay)| matches!(stay.stage, Stage::Running(_)));
+        running.map(|(&batch, stay)| (batch, stay.slices))
     }
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {

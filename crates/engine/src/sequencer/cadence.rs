@@ -10,33 +10,27 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(30);
 /// Epochs begin so that about this many are on their way through the order log.
 const EPOCHS_BEING_ORDERED: u32 = 3;
 
-/// With the hub, epochs begin so that about this many are lent at once.
+/// Epochs begin so that about this many are lent at once.
 const LENT_EPOCHS_IN_USE: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
     /// From lending rows to having them back, divided by how many epochs may be out at once.
     round_trip: Duration,
-    /// From an epoch's beginning to its plan, less its jobs, divided by [`EPOCHS_BEING_ORDERED`].
+    /// From an epoch's beginning until every lane's keys are here, less its jobs, divided by [`EPOCHS_BEING_ORDERED`].
     ordering: Duration,
-    /// What this shard's last plan took to make.
-    planning: Duration,
 }
 
 impl Cadence {
-    pub fn handle_done(&mut self, trace: &Trace, shards: u16) {
+    pub fn handle_done(&mut self, trace: &Trace) {
         let between =
             |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
-        // On one shard an epoch costs no messages, so a little queue is cheaper than larger epochs.
-        let forwarding = if shards == 1 { 3 } else { 2 };
         // The rest of the hub's window is for epochs that take longer than usual, and for full batches.
         let lent = trace.lent_epochs.clamp(1, LENT_EPOCHS_IN_USE);
-        let side_by_side = if trace.forwards_rows { forwarding } else { lent };
         let round_trip = between(trace.lent, trace.returned);
-        blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
+        blend(&mut self.round_trip, round_trip.map(|time| time / lent));
         // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.
-        self.planning = between(trace.gathered, trace.planned).unwrap_or(self.planning);
-        let jobs = between(trace.logged, trace.declared).unwrap_or_default() + self.planning;
+        let jobs = between(trace.logged, trace.declared).unwrap_or_default();
         let ordering = between(trace.begun, trace.planned).map(|time| time.saturating_sub(jobs));
         blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
     }

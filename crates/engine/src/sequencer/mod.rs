@@ -2,7 +2,7 @@
 //!
 //! Each kind of input waits in an `intake`. The `cutter` makes a batch of those, and the `lane` reads
 //! it back from the order log. From then on it is among the shard's `batches`: the application
-//! `declare`s its keys, `dispatch` sends its events to their executors, and `answer` puts their
+//! `declare`s its keys, the [`hub`](crate::hub) has its events run, and `answer` puts their
 //! outcomes in order. Results leave once the lane's `receipts` cover them.
 
 pub(crate) mod answer;
@@ -12,7 +12,6 @@ pub(crate) mod clock;
 pub(crate) mod cutter;
 pub(crate) mod declare;
 mod digests;
-pub(crate) mod dispatch;
 pub(crate) mod events;
 pub(crate) mod head;
 pub(crate) mod intake;

@@ -133,7 +133,6 @@ impl Bench {
             node: NodeId { shard: ShardId(0), replica: 0 },
             settings: Settings::default(),
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };
@@ -295,7 +294,7 @@ fn a_held_event_keeps_no_other_executor_from_coming_to_its_own() {
     // No two events share a row, and each of four executors gets a quarter of them.
     let event = |key: u32| json!({"writes": key});
     let held = [(1, 50), (1, 101), (1, 195)];
-    let mut bench = Bench::new(1, &held, |setup| setup.layout.events_per_executor = 20);
+    let mut bench = Bench::new(1, &held, |setup| setup.layout.limits.chunk_events = 50);
     bench.order(0, Boundary::None, &Vec::from_iter((0..200).map(event)));
     let reached = bench.guard.reached.take();
     assert!(held.iter().all(|event| reached.contains(event)), "{reached:?}");
@@ -325,7 +324,7 @@ fn applying_ahead_gets_as_far_before_a_held_event_as_the_run_loop() {
     for end in [600, 210] {
         for held in [(1, 1_000_100), (1, 1_000_101)] {
             let mut bench = Bench::new(2, &[held], |setup| {
-                (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (20, 2_700);
+                (setup.layout.limits.chunk_events, setup.layout.limits.slice_bytes) = (20, 2_700);
             });
             bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
             bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));

@@ -10,24 +10,6 @@ use serde_json::json;
 use crate::{Bench, MARKS, Touch};
 
 #[test]
-fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
-    // Half of the events are one group.
-    let events = Vec::from_iter((0..120).map(|key: u32| json!({"writes": key.max(59)})));
-    let planned = |logs_old_batches| {
-        let mut bench = Bench::new(1, &[], |setup| {
-            let marks = MARKS.expires_after(Duration::from_secs(1));
-            let application = Application::builder("desk", 1).table(marks);
-            setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
-            setup.layout.events_per_executor = 10;
-        });
-        bench.logs_old_batches = logs_old_batches;
-        bench.order(0, Boundary::None, &events);
-        (bench.done[0].forwards_rows, bench.done[0].executors)
-    };
-    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
-}
-
-#[test]
 fn events_that_are_parsed_ahead_come_to_the_same_receipts() {
     let run = |parses_ahead| {
         let mut bench = Bench::new(2, &[], |setup| {
@@ -35,7 +17,7 @@ fn events_that_are_parsed_ahead_come_to_the_same_receipts() {
             let desk = if parses_ahead { desk.parse_ahead::<Touch>() } else { desk };
             setup.application = desk.build().unwrap().into();
             // Only some of the second epoch's events fit into what is parsed ahead.
-            (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (2, 1_500);
+            (setup.layout.limits.chunk_events, setup.layout.limits.slice_bytes) = (2, 1_500);
         });
         // The second epoch waits for the row that the first has written.
         bench.applied = Some(Vec::new());
@@ -61,7 +43,7 @@ fn a_forwarded_row_expires_exactly_when_a_lent_one_does() {
             let marks = MARKS.expires_after(Duration::from_millis(lifetime_ms));
             let application = Application::builder("desk", 1).table(marks);
             setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
-            setup.layout.events_per_executor = 8;
+            setup.layout.limits.chunk_events = 8;
         });
         bench.logs_old_batches = logs_old_batches;
         // It forwards rows, and its receipts are those of the old batches.
@@ -73,7 +55,6 @@ fn a_forwarded_row_expires_exactly_when_a_lent_one_does() {
             let events = [(); 6].map(|()| json!({"writes": below(24), "reads": below(24)}));
             bench.order(0, Boundary::None, &events);
         }
-        assert!(bench.done.iter().all(|trace| trace.forwards_rows != logs_old_batches));
         bench.receipts
     };
     for lifetime_ms in [1, 2, 5] {

@@ -81,7 +81,6 @@ fn run(
         node: NodeId { shard: ShardId(0), replica: 0 },
         settings: Settings { publishes: true, ..Settings::default() },
         spill: Default::default(),
-        threads: Default::default(),
         filter: Default::default(),
         issuer: Default::default(),
     };

@@ -105,7 +105,7 @@ fn the_records_of_an_output_with_many_partitions_are_spilled() {
 
 #[test]
 fn large_parts_of_another_shards_batch_are_spilled_once_as_they_arrive() {
-    for step in [Step::Emit, Step::Events] {
+    for step in [Step::Emit, Step::Work] {
         let files = Arc::default();
         let mut bench = bench_with(&files, 2, |setup| run_mailings(setup, 2));
         let name = Name { epoch: Epoch(1), slice: 0, step, from: 1, to: 0 };

@@ -82,7 +82,6 @@ impl Rig {
             node: NodeId { shard: ShardId(0), replica: 0 },
             settings: Settings::default(),
             spill: Default::default(),
-            threads: Default::default(),
             filter: KeyFilter::new(rule_out),
             issuer: Default::default(),
         };

@@ -113,7 +113,6 @@ pub(crate) async fn apply_change(
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = pending {
         // The release that made the proposal chose this, and not the operator.
-        next.layout.halves_shards = pending.identity.layout.halves_shards;
         next.layout.deals_timers = pending.identity.layout.deals_timers;
         if balances {
             // A command that is repeated would measure other numbers than its proposal has.
@@ -202,17 +201,7 @@ fn check_feeds_stay(version: &Application, running: &Layout, next: &Layout) -> R
 /// Whether the file has this configuration's nodes and lanes, whatever topics either has.
 fn describes(config: &Config, version: &Application, identity: &Identity) -> bool {
     let Identity { layout, configuration, .. } = identity;
-    let shape = |of: &Layout| {
-        (
-            of.shards,
-            of.replicas,
-            of.lanes,
-            of.events_per_executor,
-            of.relay_above_shards,
-            of.scheduler,
-            of.lent_epochs,
-        )
-    };
+    let shape = |of: &Layout| (of.shards, of.replicas, of.lanes, of.lent_epochs);
     shape(&config.layout(version)) == shape(layout)
         && configuration.with_members(config).has_members_of(configuration)
 }

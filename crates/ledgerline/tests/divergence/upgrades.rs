@@ -252,7 +252,7 @@ pub(crate) fn exit_at_proposal(application: Application) -> ! {
     panic!("the activation has ended: {:?}", Runtime::new().unwrap().block_on(activate));
 }
 
-/// Releases differ in whether a new layout halves its shards.
+/// Releases differ in whether a new layout deals timers.
 pub fn a_resize_that_an_earlier_release_proposed_is_resumed() {
     let site = Embedded::new();
     let config = Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
@@ -260,7 +260,7 @@ pub fn a_resize_that_an_earlier_release_proposed_is_resumed() {
     Runtime::new().unwrap().block_on(async {
         let store = CheckpointStore::open(&config.checkpoints).unwrap();
         let mut identity = store.current_identity().await.unwrap();
-        identity.layout.halves_shards ^= true;
+        identity.layout.deals_timers ^= true;
         let tables = Vec::from_iter(application.tables().iter().map(|table| table.name()));
         let proposal = serde_json::json!({
             "identity": identity, "tables": tables, "expiring": [], "starts": [], "replacements": [],

@@ -26,7 +26,7 @@ pub fn id(shard: u16) -> NodeId {
 }
 
 pub fn name(epoch: u64) -> Name {
-    Name { epoch: Epoch(epoch), slice: 0, step: Step::Lend, from: 0, to: 1 }
+    Name { epoch: Epoch(epoch), slice: 0, step: Step::Loan, from: 0, to: 1 }
 }
 
 pub fn payload(epoch: u64, bytes: usize) -> Payload {

@@ -19,29 +19,12 @@ use crate::mark::Published;
 use crate::posted::Seal;
 use crate::topics::{GroupCall, ProduceReply, Produced};
 use crate::{
-    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, Scan, ShardId,
-    Spillable, Ticket,
+    Epoch, Inquiry, LaneId, Layout, Post, PostReply, Proposal, Scan, ShardId, Spillable, Ticket,
 };
 
 /// One of the hops of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Step {
-    /// Lane to planner: the batch's declared keys.
-    Declare,
-    /// Planner to shard: its part in the epoch.
-    Plan,
-    /// Lane to executor: the events that it runs.
-    Events,
-    /// An owner's range to executor: the rows that they need.
-    Lend,
-    /// Range to an executor of the epoch before: which of its rows to forward, and where.
-    Redirect,
-    /// That executor to one of this epoch: those rows.
-    Forward,
-    /// Executor to range: the rows that changed, and any that it needs next.
-    Return,
-    /// Executor to lane: the events' outcomes.
-    Outcomes,
     /// Owner to lane: the pages that its batch's scans found.
     Pages,
     /// Lane to shard, after the lane's receipt: the batch's records for that shard's outputs.
@@ -71,14 +54,14 @@ pub enum Step {
 pub struct Name {
     /// The epoch.
     pub epoch: Epoch,
-    /// Counts the loans, returns or outcomes between the same two, if an executor needs several
+    /// Counts the loans, returns or outcomes between the same two, if the hub needs several
     /// slices. It is 0 for all other payloads.
     pub slice: u32,
     /// The hop.
     pub step: Step,
-    /// The shard, lane, range or executor that the step starts at.
+    /// The shard or lane that the step starts at.
     pub from: u16,
-    /// The shard, lane, range or executor that the step ends at.
+    /// The shard or lane that the step ends at.
     pub to: u16,
 }
 
@@ -86,17 +69,10 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare
-            | Step::Events
-            | Step::Emit
-            | Step::Keys
-            | Step::Work
-            | Step::EarlyReturn
-            | Step::OwnOutcomes => layout.sequencer_of(LaneId(self.from)),
-            Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
-            Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan
-            | Step::Pages
+            Step::Emit | Step::Keys | Step::Work | Step::EarlyReturn | Step::OwnOutcomes => {
+                layout.sequencer_of(LaneId(self.from))
+            }
+            Step::Pages
             | Step::Count
             | Step::Loan
             | Step::Supply
@@ -108,22 +84,16 @@ impl Name {
     /// The shard whose replicas need it.
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Outcomes | Step::Pages | Step::Loan | Step::HubOutcomes | Step::OwnOutcomes => {
+            Step::Pages | Step::Loan | Step::HubOutcomes | Step::OwnOutcomes => {
                 layout.sequencer_of(LaneId(self.to))
             }
-            Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare
-            | Step::Plan
-            | Step::Emit
+            Step::Emit
             | Step::Count
             | Step::Keys
             | Step::Work
             | Step::Supply
             | Step::EarlyReturn
             | Step::LateReturn => ShardId(self.to),
-            Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
-                layout.shard_of(ExecutorId(self.to))
-            }
         }
     }
 }
@@ -157,28 +127,6 @@ impl Payload {
         };
         Payload { name, digest: xxh3_64(&body), body: body.into() }
     }
-}
-
-/// Several payloads of one epoch, on their way through a relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bundle {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// What its receiver is to do with it.
-    pub hop: Hop,
-    /// The payloads.
-    pub payloads: Vec<Payload>,
-}
-
-/// A leg of a bundle's way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Hop {
-    /// To a relay: deliver these to the shards of your row.
-    Spread,
-    /// To a relay: these are all my loans. Deliver them once your whole row has lent.
-    Collect,
-    /// From a relay: these are yours.
-    Deliver,
 }
 
 /// Where a node stands, as it tells its peers.
@@ -309,8 +257,6 @@ pub struct DueTimers {
 pub enum Message {
     /// A copy of a payload. The first to arrive is used.
     Payload(Payload),
-    /// Copies of payloads, to or from a relay.
-    Bundle(Bundle),
     /// Digests of payloads that the receiver has, or makes itself, so that it can compare.
     Digests(Vec<(Name, u64)>),
     /// The sender has this payload, with this digest and size, but expects a sibling to send it.

@@ -8,7 +8,6 @@ mod lease_gate;
 mod pool;
 mod salvage;
 mod slow_epochs;
-mod threads;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use crossbeam_channel::{Receiver, RecvError, TryRecvError, select_biased};
 use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop, TimerSearch};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Epoch, Scheduler};
+use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
@@ -29,7 +28,6 @@ pub(crate) use self::imager::Imager;
 use self::lease_gate::LeaseGate;
 use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
-pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
 use crate::calendar::Timekeeper;
 use crate::checkpoint::Checkpointer;
@@ -76,7 +74,6 @@ pub(crate) struct Shell {
 
 /// The threads for a replica's jobs and fetches.
 pub(crate) struct Workers {
-    urgent_jobs: Pool<Job>,
     large_jobs: Pool<Job>,
     other_jobs: Pool<Job>,
     reads: Pool<StoreRead>,
@@ -91,7 +88,7 @@ enum StoreRead {
 
 impl Workers {
     pub fn start(
-        (cores, scheduler): (usize, Scheduler),
+        cores: usize,
         executors: usize,
         state_store: Arc<StateStore>,
         memory: MemoryGauge,
@@ -120,10 +117,8 @@ impl Workers {
             }
             Ok(Some(Input::Fetched(fetched)))
         };
-        let most_jobs =
-            if scheduler == Scheduler::Hub { HUB_JOBS_PER_EXECUTOR * executors } else { 8 };
+        let most_jobs = HUB_JOBS_PER_EXECUTOR * executors;
         Ok(Workers {
-            urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
             large_jobs: Pool::start("large-job", cores.min(executors), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(most_jobs), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
@@ -367,7 +362,6 @@ impl Shell {
                     mesh.handle(command);
                 }
             }
-            Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) if job.is_large() => self.workers.large_jobs.run(job),
             Output::Job(job) => {
                 let rank = job.rank();

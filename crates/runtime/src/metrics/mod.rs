@@ -45,7 +45,6 @@ pub struct Metrics {
     later_slices: Counter,
     look_up_rounds: Counter,
     unplanned_epochs: Counter,
-    epochs_forwarded_ahead: Counter,
     epoch_events: Histogram,
     largest_group_events: Histogram,
     epoch_seconds: Histogram,
@@ -106,8 +105,6 @@ impl Metrics {
                 "Times that this shard lent rows that events had looked up, while their executors waited";
             unplanned_epochs: Counter::<u64>::default(),
                 "Epochs that declared too many keys to be planned, and ran on one executor";
-            epochs_forwarded_ahead: Counter::<u64>::default(),
-                "Epochs in which this node forwarded hot rows before it had encoded the others";
             epoch_events: sizes(), "Events in an epoch, over all lanes";
             largest_group_events: sizes(), "Events in an epoch's largest group";
             epoch_seconds: durations(), "Time from an epoch's first stage here to its last";
@@ -122,7 +119,6 @@ impl Metrics {
         self.later_slices.inc_by(trace.later_slices.into());
         self.look_up_rounds.inc_by(trace.rounds.into());
         self.unplanned_epochs.inc_by(trace.unplanned.into());
-        self.epochs_forwarded_ahead.inc_by(trace.forwarded_ahead.into());
         self.epoch_events.observe(trace.all_events.into());
         self.largest_group_events.observe(trace.largest_group.into());
         let passage = Passage::of(trace);

@@ -26,7 +26,7 @@ use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::backup::archiver::Archiver;
 use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint::Checkpointer;
-use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
+use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers};
 use crate::gateway::Running;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::order::HaltedLog;
@@ -161,7 +161,7 @@ impl Node {
             checkpointer: self.start_checkpointer(role, checkpoint_store, catalogs, &log, &inputs),
             _topics_upkeep: upkeep.start(self.gateway.completions()),
             workers: Workers::start(
-                (self.config.cores(), identity.layout.scheduler),
+                self.config.cores(),
                 role.budget.executors_at_once(),
                 state_store.clone(),
                 self.memory(),
@@ -177,10 +177,6 @@ impl Node {
             node,
             settings: followed.settings(role.budget),
             spill: Spill::shared(spiller),
-            threads: start_threads(
-                self.config.cores(),
-                identity.layout.ranges_of(node.shard).count(),
-            )?,
             filter: state_store.key_filter(),
             issuer,
         };

@@ -196,7 +196,7 @@ fn the_shard_that_is_named_is_the_one_that_the_others_wait_for() {
             (cluster.nodes[2], cluster.nodes[3]) = (culprit, None);
             for node in [0, 1] {
                 cluster.node(node).problems.push("it waits".into());
-                cluster.engine(node).waiting_for = vec![Wait::Payload(Step::Plan, ShardId(1))];
+                cluster.engine(node).waiting_for = vec![Wait::Payload(Step::Loan, ShardId(1))];
             }
         });
         assert_eq!(overview.results, Flow::Stopped("shard 1 has no ready node".into()));

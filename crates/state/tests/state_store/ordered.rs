@@ -66,7 +66,6 @@ impl Rig {
             node: NodeId { shard: ShardId(0), replica: 0 },
             settings: Settings::default(),
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };

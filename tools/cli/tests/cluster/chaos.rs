@@ -198,7 +198,7 @@ fn every_promise_holds_when_the_order_log_fails_while_every_epoch_is_treated_as_
 }
 
 fn treat_every_epoch_as_large(faults: &str) {
-    let tuning = ["events_per_executor=1", "offer_from_bytes=0"];
+    let tuning = ["lent_epochs=1", "offer_from_bytes=0"];
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 3 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));

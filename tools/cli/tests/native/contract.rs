@@ -69,10 +69,10 @@ fn tallyway_in_sql_passes_the_vectors_on_a_cluster() {
 }
 
 #[test]
-fn tallyway_in_sql_passes_the_vectors_with_the_hub() {
+fn tallyway_in_sql_passes_the_vectors_on_one_node() {
     let mut site = Site::new().with_example("tallyway.sql");
     let topics = format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1));
-    site.serve(&format!("tallyway.sql {topics} --tune scheduler=\"hub\""));
+    site.serve(&format!("tallyway.sql {topics}"));
     passes_the_vectors(Client::Librdkafka { is_idempotent: true }, site);
 }
 

@@ -150,17 +150,8 @@ fn a_bad_file_gets_its_line_and_changes_nothing() {
 
 #[test]
 fn an_embedded_ledger_serves_every_interface_and_keeps_its_text() {
-    serves_every_interface_and_keeps_its_text("");
-}
-
-#[test]
-fn the_hub_serves_every_interface_too() {
-    serves_every_interface_and_keeps_its_text(r#"--tune scheduler="hub""#);
-}
-
-fn serves_every_interface_and_keeps_its_text(flags: &str) {
     let site = site();
-    let topics = format!("--kafka-listen 127.0.0.1:{} {flags}", site.ports.port(1));
+    let topics = format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1));
     let (process, bank) =
         serve(&site, 0, &format!("bank.sql --dir ledger {topics} --change-feed accounts"));
     bank.do_business();

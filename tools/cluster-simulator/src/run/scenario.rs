@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_api::Application;
 use ledgerline_config::{ScaledDown, Tuning};
-use ledgerline_protocol::{Limits, Scheduler};
+use ledgerline_protocol::Limits;
 use ledgerline_simulated_os::Weather;
 use ledgerline_simulator::Flaw;
 use ledgerline_simulator::shared::{
@@ -115,23 +115,13 @@ impl Scenario {
         if arguments.small_limits {
             scenario.scale_down(&mut Dice::new(seed.rotate_left(32)));
         }
-        if arguments.hub {
-            scenario.use_hub(&mut Dice::new(seed.rotate_left(16) ^ 69));
-        }
         scenario
-    }
-
-    fn use_hub(&mut self, dice: &mut Dice) {
-        let (lent_epochs, chunk_events) = (dice.pick(&[1, 2, 6]), dice.pick(&[1, 3, 2_048]));
-        for tuning in &mut self.tunings {
-            (tuning.scheduler, tuning.lent_epochs) = (Some(Scheduler::Hub), Some(lent_epochs));
-            tuning.scaled_down.iter_mut().for_each(|it| it.limits.chunk_events = chunk_events);
-        }
     }
 
     /// Nodes share the engine's limits, and may differ in their memory.
     fn scale_down(&mut self, dice: &mut Dice) {
         let limits = draw_small_limits(dice);
+        let limits = Limits { chunk_events: dice.pick(&[1, 3, limits.chunk_events]), ..limits };
         for tuning in &mut self.tunings {
             tuning.scaled_down = Some(ScaledDown {
                 limits,
@@ -184,8 +174,7 @@ impl Scenario {
         let idempotency_window = Duration::from_secs(dice.pick(&[1, 5, 120, 120]));
         let shared = Tuning {
             idempotency_window_s: Some(idempotency_window.as_secs()),
-            events_per_executor: Some(dice.pick(&[1, 3, 10, 1_500])),
-            relay_above_shards: Some(dice.pick(&[1, 48, 48])),
+            lent_epochs: Some(dice.pick(&[1, 2, 6, 10])),
             ..Tuning::default()
         };
         let stormy = |dice: &mut Dice, choices: &[u32]| dice.pick(choices) * u32::from(!is_calm);

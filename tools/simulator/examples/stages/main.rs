@@ -16,10 +16,9 @@ use bytes::Bytes;
 use clap::Parser;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
-use ledgerline_engine::{Fetch, Input, Job, LogCommand, Output, Replica, Setup};
+use ledgerline_engine::{Fetch, Input, LogCommand, Output, Replica, Setup};
 use ledgerline_protocol::{
-    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Scheduler, Settings,
-    ShardId, Ticket,
+    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Settings, ShardId, Ticket,
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
 use rustix::time::{ClockId, clock_gettime};
@@ -44,9 +43,6 @@ struct Arguments {
     /// The shape of the load.
     #[arg(long, value_enum, default_value = "standard")]
     load: Preset,
-    /// Runs on the hub, and not on the planner.
-    #[arg(long)]
-    hub: bool,
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
@@ -75,8 +71,6 @@ struct Rig {
     rejected: u32,
     /// The events of the last epoch.
     specimens: Vec<Specimen>,
-    /// The executors of the last epoch, which wait until the next has asked for its rows.
-    executors: Vec<Job>,
 }
 
 fn main() {
@@ -101,10 +95,7 @@ fn main() {
         let now = EPOCH_INTERVAL * (epoch + 1);
         // The first batches are small, and each may be twice the one before.
         rig.post(&mut next_event, arguments.events.min(128 << epoch.min(16)), epoch);
-        let earlier = std::mem::take(&mut rig.executors);
-        rig.settle(now, earlier.is_empty() && !arguments.statements);
-        earlier.into_iter().for_each(|job| rig.carry_out(Output::Job(job)));
-        rig.settle(now, true);
+        rig.settle(now);
         for (stage, times) in std::mem::take(&mut rig.spent) {
             samples
                 .entry(stage)
@@ -135,8 +126,7 @@ impl Rig {
             None if arguments.statements => statements::application(),
             None => tallyway::application(),
         });
-        let scheduler = if arguments.hub { Scheduler::Hub } else { Scheduler::Planner };
-        let layout = Layout { scheduler, ..Layout::new(&application, 1, 1, 1) };
+        let layout = Layout::new(&application, 1, 1, 1);
         let checkpoint = Checkpoint::genesis(&layout, []);
         let settings = Settings {
             checkpoint_interval: Duration::from_secs(3600),
@@ -156,7 +146,6 @@ impl Rig {
             layout,
             settings,
             spill: Default::default(),
-            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };
@@ -172,7 +161,6 @@ impl Rig {
             spent: BTreeMap::new(),
             rejected: 0,
             specimens: Vec::new(),
-            executors: Vec::new(),
         }
     }
 
@@ -233,20 +221,13 @@ impl Rig {
     }
 
     /// Runs the replica until it has nothing to do.
-    fn settle(&mut self, now: Duration, holds_executors: bool) {
+    fn settle(&mut self, now: Duration) {
         loop {
             let start = cpu_time();
             self.inputs.drain(..).for_each(|input| self.replica.handle(input, now));
             let outputs: Vec<_> = std::iter::from_fn(|| self.replica.poll(now)).collect();
             self.note("engine's thread", start);
-            for output in outputs {
-                match output {
-                    Output::Job(job) if job.is_urgent() && holds_executors => {
-                        self.executors.push(job)
-                    }
-                    output => self.carry_out(output),
-                }
-            }
+            outputs.into_iter().for_each(|output| self.carry_out(output));
             if self.log.1 && !self.log.0.is_empty() {
                 let (records, _) = std::mem::take(&mut self.log);
                 self.inputs.push_back(Input::Log { lane: LaneId(0), records, at_end: true });

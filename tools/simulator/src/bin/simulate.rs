@@ -69,9 +69,6 @@ struct Arguments {
     /// Runs one shard of one replica.
     #[arg(long, conflicts_with_all = ["failover", "rollout"])]
     one_node: bool,
-    /// Runs on the hub, and not on the planner.
-    #[arg(long)]
-    hub: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -161,9 +158,6 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.native {
         scenario = scenario.with_native_topics();
-    }
-    if arguments.hub {
-        scenario = scenario.with_hub();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

@@ -141,33 +141,11 @@ impl World<'_> {
         }
         let Limits { slice_bytes, small_row_bytes, declared_bytes, .. } = self.scenario.limits;
         let Sizes { read_keys, event_keys, .. } = self.sizes;
-        let (keys, shards) = (read_keys + event_keys, self.machines.len());
+        let keys = read_keys + event_keys;
         let (bytes, limit_bytes, transactions) = match name.step {
-            Step::Declare => (
-                body.len(),
-                declared_bytes + (read_keys + 1) * ITEM_BYTES + self.history.next_id(),
-                0,
-            ),
-            Step::Lend => {
-                let (rows, sizes) = lent_rows(&body.open());
-                let limit_bytes = slice_bytes * 5 / 4 + rows * small_row_bytes;
-                // Only a later slice may be all the rows of one transaction.
-                match name.slice {
-                    0 => (sizes.iter().rev().skip(1).sum(), limit_bytes, 0),
-                    _ => (sizes.iter().sum(), limit_bytes, 1),
-                }
-            }
-            Step::Forward => (body.len(), slice_bytes / 4 + keys + shards * ITEM_BYTES, 1),
-            // Each lender and holder may have gone over its share by a row.
-            Step::Return => {
-                let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
-                (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
-            }
             // A change has its key, and its row before and after.
-            Step::Outcomes | Step::Emit if self.scenario.has_outputs => {
-                (body.len(), slice_bytes + RESULT_BYTES, 3)
-            }
-            Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            Step::Emit if self.scenario.has_outputs => (body.len(), slice_bytes + RESULT_BYTES, 3),
+            Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
             Step::Keys => (
                 pieces_of(&body.open()).skip(1).map(<[u8]>::len).sum(),
@@ -190,8 +168,8 @@ impl World<'_> {
             | Step::Supply
             | Step::EarlyReturn
             | Step::LateReturn
-            | Step::OwnOutcomes => return Ok(()),
-            Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
+            | Step::OwnOutcomes
+            | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(name.epoch, bytes, limit_bytes, transactions);
         check!(is_bounded, Bounded, "{name} has {bytes} bytes");
@@ -201,9 +179,6 @@ impl World<'_> {
     pub(super) fn check_message_size(&self, message: &Message) -> Verdict {
         let limits = self.scenario.limits;
         let is_bounded = match message {
-            Message::Bundle(bundle) if self.is_measured() => {
-                bundle.payloads.iter().all(|payload| payload.body.len() <= limits.bundled_bytes())
-            }
             Message::Replies(replies) => {
                 let before_last = replies.iter().rev().skip(1).map(|reply| reply.body.len());
                 before_last.sum::<usize>() < limits.replies_bytes
@@ -225,31 +200,7 @@ impl World<'_> {
     }
 }
 
-/// How many rows a loan names, and the size of each that it holds. A loan that only tells a size
-/// is one number, and comes to nothing here.
-fn lent_rows(mut body: &[u8]) -> (usize, Vec<usize>) {
-    let number = |body: &mut &[u8]| {
-        let (number, rest) = postcard::take_from_bytes::<usize>(body).ok()?;
-        *body = rest;
-        Some(number)
-    };
-    let holders = number(&mut body).unwrap_or(0);
-    let _ = (0..holders).try_for_each(|_| number(&mut body).map(drop));
-    let (mut rows, mut sizes) = (0, Vec::new());
-    while let Some(bits) = number(&mut body) {
-        let row_bytes = match bits {
-            // A deadline comes before the row's length.
-            3 => number(&mut body).and_then(|_| number(&mut body)).unwrap_or(0),
-            _ if bits % 2 == 0 => (bits / 2).saturating_sub(1),
-            _ => 0,
-        };
-        (rows, body) = (rows + 1, &body[row_bytes..]);
-        sizes.extend((row_bytes > 0).then_some(row_bytes));
-    }
-    (rows, sizes)
-}
-
-/// The pieces of one of the hub's payloads.
+/// The pieces of a payload.
 fn pieces_of(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut reader = Reader(body);
     std::iter::from_fn(move || reader.bytes().ok())

@@ -35,7 +35,6 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
     let Scenario { shards, replicas, .. } = *scenario;
     let first = Reconfiguration { shards, replicas, upgrades: false, lanes: None, balances: None };
     let (mut before, mut feeds) = (Layout::default(), Dice::new(scenario.seed.rotate_left(8) ^ 45));
-    let mut schedulers = scenario.schedulers.iter().copied().cycle();
     let configurations = [&first].into_iter().chain(&scenario.reconfigurations).map(|it| {
         let Reconfiguration { shards, replicas, upgrades, lanes, balances } = *it;
         version += u32::from(upgrades);
@@ -49,9 +48,6 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             None,
         ));
         let mut layout = Layout {
-            events_per_executor: scenario.events_per_executor,
-            relay_above_shards: scenario.relay_above_shards,
-            scheduler: schedulers.next().unwrap_or_default(),
             lent_epochs: scenario.lent_epochs,
             limits: scenario.limits,
             ..Layout::new(&application, shards, replicas, lanes.unwrap_or(scenario.lanes))

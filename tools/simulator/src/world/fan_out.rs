@@ -1,7 +1,7 @@
 //! How many messages the busiest node handles in an epoch, under traffic that needs every shard.
 //!
 //! There are a few groups, and each event of a group reads and writes one row on every shard. So
-//! every shard lends to every executor and gets a return from it: the most that this many can cause.
+//! every shard has a part in every epoch.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,7 +32,6 @@ impl Tally {
     pub fn count(&mut self, ends: [NodeId; 2], message: &Message, working_on: Epoch) {
         let epoch = match message {
             Message::Payload(payload) => payload.name.epoch,
-            Message::Bundle(bundle) => bundle.epoch,
             Message::Offer(name, ..) => name.epoch,
             Message::Begun(epoch) | Message::Appending(_, epoch) => *epoch,
             _ => working_on,

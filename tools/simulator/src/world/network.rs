@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::{Input, MeshCommand};
-use ledgerline_protocol::{Message, Name, NodeId, Payload, Pedigree, Step};
+use ledgerline_protocol::{Message, Name, NodeId, Payload, Pedigree};
 
 use super::World;
 use super::machine::MachineId;
@@ -85,9 +85,6 @@ impl World<'_> {
             MeshCommand::Send(peer, message) => self.send(id, peer, &message)?,
             MeshCommand::Keep(payload) => {
                 self.check_payload_size(&payload)?;
-                if payload.name.step == Step::Forward {
-                    self.coverage.note("rows forwarded");
-                }
                 self.process(id).kept.insert(payload.name, payload);
             }
             MeshCommand::Resend(peer, names) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_api::erased::table_of;
 use ledgerline_engine::{ExpiringRows, Fetch, Input, LogCommand, Output};
-use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
+use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop};
 use ledgerline_protocol::topics::{Histories, Rerun};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
@@ -21,7 +21,7 @@ use super::native_topics::LEAP;
 use super::network::Kept;
 use super::residence::Residence;
 use super::sources::Reader;
-use crate::dice::{Dice, millis};
+use crate::dice::millis;
 use crate::poison::Verdicts;
 use crate::verdict::{Verdict, broken, check};
 use crate::{Scenario, application};
@@ -61,17 +61,6 @@ pub struct Process {
     pub residence: Residence,
     pub filter: Filter,
     pub done: Epoch,
-}
-
-/// Every process has its own number of threads, whose tasks run in an order of its own. Replicas
-/// compare their payloads, so anything that depends on either shows as a disagreement.
-fn threads_of(seed: u64, id: ProcessId) -> Threads {
-    let mut dice = Dice::new(seed.rotate_left(32) ^ id as u64);
-    let (count, least_rows) = (dice.pick(&[1, 2, 3, 8]), dice.pick(&[1, 1, 4, 1000]));
-    let first = dice.index(count);
-    Threads::new(count, least_rows, move |tasks, run| {
-        (0..tasks).rev().for_each(|task| run((first + task) % tasks));
-    })
 }
 
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
@@ -176,7 +165,6 @@ impl World<'_> {
             node,
             settings,
             spill: Spill::default(),
-            threads: threads_of(scenario.seed, id),
             filter: filter.for_replica(),
             issuer: Issuer {
                 build: pedigree.build,
@@ -364,11 +352,8 @@ impl World<'_> {
                         self.coverage.note(what);
                     }
                 }
-                if trace.lent_epochs > 0 && (1..trace.all_events).contains(&trace.largest_group) {
+                if (1..trace.all_events).contains(&trace.largest_group) {
                     self.coverage.note("epochs with events both in their lanes and on the hub");
-                }
-                if trace.forwarded_ahead {
-                    self.coverage.note("rows forwarded ahead");
                 }
                 if trace.executors > 1 {
                     self.coverage.note("executors side by side");

@@ -55,22 +55,21 @@ pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
 pub use self::moves::SlotCopies;
 pub use self::prefetch::prefetch;
-pub(crate) use self::probe::hash_seed;
 pub use self::range::{Cold, RangeRows};
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, most_resident_row_bytes,
 };
 pub(crate) use self::scan::Page;
+pub(crate) use self::scan::run_on;
 pub use self::scan::{Asker, Merge, PinnedScan};
 pub use self::slot_rows::SlotRows;
 use crate::context::Context;
 use crate::timers::Timers;
-use crate::{Output, Setup, Threads};
+use crate::{Output, Setup};
 
 pub(crate) struct Rows {
     homes: Vec<Home>,
     first_range: RangeId,
-    threads: Threads,
     moves: Moves,
     /// Whether the state store is taking in a flush, so that it must not be read.
     is_flushing: bool,
@@ -135,7 +134,6 @@ impl Rows {
         Rows {
             homes: ranges.iter().map(home).collect(),
             first_range: ranges[0].0,
-            threads: setup.threads.clone(),
             moves: Moves::default(),
             is_flushing: false,
             is_search_due: false,
@@ -174,44 +172,6 @@ impl Rows {
         drop(lent);
         self.homes[index].is_away = false;
         self.take_account(index, timers, context);
-        self.evict_unfit(&[], context);
-    }
-
-    /// A range's slots.
-    pub fn slots_of(&self, range: RangeId) -> &Range<u16> {
-        &self.homes[self.index_of(range)].slots
-    }
-
-    /// A range that is at home. After any use of it, [`Rows::tend`] must follow.
-    pub fn range(&mut self, range: RangeId) -> &mut RangeRows {
-        let index = self.index_of(range);
-        self.homes[index].rows()
-    }
-
-    /// Has every range work on its own items, on as many threads as so many rows are worth. All must be
-    /// at home, and [`Rows::tend`] must follow.
-    pub fn in_each_range<Item: Send, Answer: Send>(
-        &mut self,
-        items: impl Iterator<Item = (RangeId, Item)>,
-        rows: usize,
-        work: impl Fn(RangeId, &mut RangeRows, Vec<Item>) -> Answer + Sync,
-    ) -> Vec<Answer> {
-        let ranges = self.homes.iter_mut().map(Home::rows);
-        let mut tasks = Vec::from_iter(ranges.map(|range| (range, Vec::new(), None)));
-        items.for_each(|(id, item)| tasks[usize::from(id.0 - self.first_range.0)].1.push(item));
-        self.threads.for_each(self.threads.worth(rows), &mut tasks, |(range, items, answer)| {
-            *answer = Some(work(range.id, range, std::mem::take(items)));
-        });
-        tasks.into_iter().filter_map(|(.., answer)| answer).collect()
-    }
-
-    /// Does what [`Rows::put_back`] would, for the ranges that have been used at home.
-    pub fn tend(&mut self, mut timers: Option<&mut Timers>, context: &mut Context) {
-        for index in 0..self.homes.len() {
-            if !self.homes[index].is_away {
-                self.take_account(index, timers.as_deref_mut(), context);
-            }
-        }
         self.evict_unfit(&[], context);
     }
 

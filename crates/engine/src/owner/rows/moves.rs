@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::PoisonError;
 
 use ledgerline_api::erased::{SLOTS, TableId, slot_of};
-use ledgerline_protocol::{Epoch, RangeId};
+use ledgerline_protocol::Epoch;
 
 use super::{EvictedTable, Home, RangeRows, ResidentTable, Rows, SlotRows};
 use crate::Output;
@@ -82,15 +82,16 @@ impl Rows {
         }
         let ResidentTable { slots, spare_bytes, most_slot_bytes, is_settled, .. } = resident;
         let mut slots = slots.into_iter();
-        let piece = |home: &Home| {
+        for home in &mut self.homes {
             let slots = slots.by_ref().take(home.slots.len()).collect();
-            ResidentTable { table, slots, spare_bytes, most_slot_bytes, is_settled }
-        };
-        let pieces: Vec<_> = self.homes.iter().map(piece).collect();
-        let pieces = (self.first_range.0..).map(RangeId).zip(pieces);
-        self.in_each_range(pieces, usize::MAX, |_, range, piece| {
-            piece.into_iter().for_each(|piece| range.adopt(piece));
-        });
+            home.rows().adopt(ResidentTable {
+                table,
+                slots,
+                spare_bytes,
+                most_slot_bytes,
+                is_settled,
+            });
+        }
         self.moves.most_bytes.insert(table, 0);
         (0..self.homes.len()).for_each(|index| self.measure(index));
         self.moves.most_bytes.insert(table, self.resident_bytes(table) + spare_bytes);
@@ -154,9 +155,8 @@ impl Rows {
 
     fn evict(&mut self, table: TableId, context: &mut Context) {
         self.moves.most_bytes.remove(&table);
-        let no_items = std::iter::empty::<(_, ())>();
-        let pieces = self
-            .in_each_range(no_items, usize::MAX, |_, rows, _| (rows.evict(table), rows.written));
+        let ranges = self.homes.iter_mut().map(Home::rows);
+        let pieces = ranges.map(|rows| (rows.evict(table), rows.written)).collect();
         context.output(Output::Evicted(joined(table, pieces)));
         (0..self.homes.len()).for_each(|index| self.measure(index));
     }

@@ -21,7 +21,13 @@ use ledgerline_protocol::{Epoch, Scan};
 use super::fetch::Purpose;
 use super::generation::Generation;
 use super::{Fetch, Fetched, RangeRows};
-use crate::owner::rounds::run_on;
+
+/// Lets a rising scan run on to the first row after its end, which it returns. The hub then knows that
+/// none lie between, and needs no further round if it appends some and scans those too.
+pub(crate) fn run_on(scan: &mut Scan, application: &Application) -> Option<Vec<u8>> {
+    let parent = application.parent_of(&scan.start).filter(|_| !scan.is_descending)?;
+    Some(std::mem::replace(&mut scan.end, ledgerline_api::erased::end_of(parent)))
+}
 
 type Copied = (Box<[u8]>, Option<Box<[u8]>>);
 pub(super) type Run<'a> = Box<dyn Iterator<Item = Row<'a>> + 'a>;

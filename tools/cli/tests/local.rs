@@ -78,8 +78,10 @@ impl Folder {
     }
 
     fn signal(&self, name: &str, signal: &str) {
-        let kill = format!("kill -s {signal} {}", self.process(name)["pid"].as_u64().unwrap());
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        assert!(ledgerline_local::send_signal(
+            signal,
+            self.process(name)["pid"].as_u64().unwrap() as u32
+        ));
     }
 
     /// Sends 100 from wallet 1 to wallet 2, and returns what is left.

@@ -130,8 +130,9 @@ impl Cluster {
     }
 
     fn signal(&self, signal: &str, names: &[&str]) {
-        let pids = names.iter().map(|name| self.running[*name].id().to_string());
-        assert!(Command::new("kill").arg(signal).args(pids).status().unwrap().success());
+        for name in names {
+            assert!(ledgerline_local::send_signal(signal, self.running[*name].id()));
+        }
     }
 
     /// The body of a successful answer.

@@ -85,8 +85,7 @@ impl Site {
         let listing: Value = serde_json::from_slice(&listing).unwrap();
         let mut processes = listing["processes"].as_array().unwrap().iter();
         let pid = &processes.find(|process| process["name"] == name).unwrap()["pid"];
-        let kill = format!("kill -s {signal} {pid}");
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        assert!(ledgerline_local::send_signal(signal, pid.as_u64().unwrap() as u32));
     }
 
     /// Writes a copy of the cluster's configuration, with some text replaced.

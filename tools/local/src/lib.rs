@@ -51,7 +51,9 @@ pub use ledger::{TestLedger, TestNode, sorted_rows};
 pub use mend::mend_kafka;
 pub use notes::{lose_notes, remove_notes_under};
 pub use ports::{Ports, port_is_free};
-pub use process::{Process, Reaper};
+#[cfg(feature = "harness")]
+pub use process::send_signal;
+pub use process::{Process, Reaper, await_stop};
 pub use secured::KAFKA_USER;
 pub use server::{BUCKET, Role, Server, Size};
 pub use servers::Servers;

@@ -51,10 +51,7 @@ impl Process {
     /// Freezes it, and returns only once it can answer nothing more.
     pub fn pause_and_wait(&self) {
         self.pause();
-        let deadline = Instant::now() + KILL_PATIENCE;
-        while self.has_yet_to_stop() && Instant::now() < deadline {
-            sleep(Duration::from_millis(1));
-        }
+        await_stop(self.pid);
     }
 
     /// Lets it go on, if it was paused.
@@ -85,19 +82,7 @@ impl Process {
     fn has_threads_left(&self) -> bool {
         let command_line = fs::read(format!("/proc/{}/cmdline", self.pid));
         let is_ending = command_line.is_ok_and(|line| line.is_empty());
-        is_ending && self.thread_states().any(|stat| !stat.contains(") Z "))
-    }
-
-    /// Whether it is alive, and none of its threads is stopped. Only Linux says.
-    fn has_yet_to_stop(&self) -> bool {
-        let is_stopped = |stat: String| stat.contains(") T ") || stat.contains(") t ");
-        cfg!(target_os = "linux") && !self.thread_states().any(is_stopped) && self.is_alive()
-    }
-
-    /// The `stat` file of each thread.
-    fn thread_states(&self) -> impl Iterator<Item = String> {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
-        threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
+        is_ending && thread_states(self.pid).any(|stat| !stat.contains(") Z "))
     }
 
     fn wait_for_exit(&self, patience: Duration) {
@@ -114,6 +99,39 @@ impl Process {
             let _ = kill_process(pid, signal);
         }
     }
+}
+
+/// Returns once a process that was sent `SIGSTOP` can answer nothing more, or has ended. Only Linux says.
+///
+/// Its threads go on until one of them gets a core and takes the signal.
+pub fn await_stop(pid: u32) {
+    let has_yet_to_stop = || {
+        let is_in = |state| thread_states(pid).any(|stat| stat.contains(state));
+        !is_in(") T ") && !is_in(") t ") && thread_states(pid).any(|stat| !stat.contains(") Z "))
+    };
+    let deadline = Instant::now() + KILL_PATIENCE;
+    while has_yet_to_stop() && Instant::now() < deadline {
+        sleep(Duration::from_millis(1));
+    }
+}
+
+/// Sends a signal by its name, as `kill` spells it, and [waits](await_stop) for a pause to take effect.
+/// Returns whether there was such a process.
+#[cfg(feature = "harness")]
+pub fn send_signal(name: &str, pid: u32) -> bool {
+    let name = name.trim_start_matches('-');
+    let arguments = ["-c", r#"kill -s "$0" "$1""#, name, &pid.to_string()];
+    let is_sent = Command::new("sh").args(arguments).status().is_ok_and(|status| status.success());
+    if name == "STOP" {
+        await_stop(pid);
+    }
+    is_sent
+}
+
+/// The `stat` file of each thread.
+fn thread_states(pid: u32) -> impl Iterator<Item = String> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
+    threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
 }
 
 /// The lowest id among `candidates` with this signature. A zombie has no command line.

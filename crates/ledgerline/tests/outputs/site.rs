@@ -199,8 +199,7 @@ impl Site {
 }
 
 pub fn signal(name: &str, pids: &[String]) {
-    let script = format!(r#"kill -{name} "$@""#);
-    output_of(Command::new("sh").args(["-c", &script, "sh"]).args(pids)).unwrap();
+    pids.iter().for_each(|pid| assert!(ledgerline_local::send_signal(name, pid.parse().unwrap())));
 }
 
 /// What a command prints, or its errors if it fails.

@@ -28,7 +28,7 @@ impl Cluster {
         let listing: Value = serde_json::from_slice(&listing).unwrap();
         let mut processes = listing["processes"].as_array().unwrap().iter();
         let process = processes.find(|process| process["name"] == name).unwrap();
-        Command::new("kill").args([signal, &process["pid"].to_string()]).status().unwrap();
+        ledgerline_local::send_signal(signal, process["pid"].as_u64().unwrap() as u32);
         process["http"].as_str().unwrap().to_owned()
     }
 

@@ -60,6 +60,9 @@ pub struct Process(pub Child);
 impl Process {
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+        if signal == Signal::STOP {
+            ledgerline_local::await_stop(self.0.id());
+        }
     }
 
     pub fn stop(mut self) {

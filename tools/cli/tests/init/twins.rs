@@ -41,6 +41,7 @@ fn a_node_writes_again_what_a_twin_has_replaced_in_the_store() {
 
     // This is what a twin of another build leaves when it stops cleanly.
     kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap();
+    ledgerline_local::await_stop(node.0.id());
     runtime.block_on(async {
         store.leave_token("node", 1).await.unwrap();
         store.note_build("node", 1, Epoch(0)).await.unwrap();

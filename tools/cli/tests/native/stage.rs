@@ -124,6 +124,9 @@ impl Site {
     pub fn signal(&self, signal: rustix::process::Signal) {
         let embedded = rustix::process::Pid::from_child(self.embedded.as_ref().unwrap());
         rustix::process::kill_process(embedded, signal).unwrap();
+        if signal == rustix::process::Signal::STOP {
+            ledgerline_local::await_stop(embedded.as_raw_pid() as u32);
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -172,8 +172,10 @@ impl Cluster {
     }
 
     pub fn signal(&self, name: &str, signal: &str) {
-        let pid = self.listed(name)["pid"].to_string();
-        assert!(Command::new("kill").args([signal, &pid]).status().unwrap().success());
+        assert!(ledgerline_local::send_signal(
+            signal,
+            self.listed(name)["pid"].as_u64().unwrap() as u32
+        ));
     }
 
     /// Copies the log servers' folders, as a snapshot of their disks would.

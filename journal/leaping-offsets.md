@@ -42,6 +42,7 @@ Rewinding commits is gone with its stall, but for a commit of another restore, w
   the same moment. A broker cannot move it back, and "out of range" would by default move it to the end. HTTP readers get 409.
 - A later restore can land below an earlier one that has leapt again, since each leap's 2^32 is worth 34 minutes. A trial showed a consumer without a
   leader epoch then jump to the end. A smaller least leap would shorten that time, but cover less when a clock is wrong.
+  No size ends it: the first ledger may leap any number of times, each beyond a loss, and the second knows nothing of it but the clock.
 - Copies that run side by side cannot agree on offsets, as a copy may only read the backup. Their offsets meet once one has had about a million
   more records in a partition for each second between their starts.
 

@@ -439,3 +439,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A follower that outlived its ledger copied, or halted, the next one in its place](follower-outlives-its-ledger.md)
 - [After a disaster just after a hotfix, no executable could take over](backup-runs-ahead-of-a-hotfix.md)
 - [Changed logic answered after the nodes were replaced, or the ledger was moved](changed-logic-passes-after-a-move.md)
+- [A lagging node hung up on batches that it had taken](a-lagging-node-hung-up-on-its-batches.md)

@@ -86,7 +86,10 @@ pub enum Openness {
     /// Only the connected producers without idempotence. The whole ledger may be stalled, and their
     /// unanswered batches would run twice if they were sent away.
     Doubtful,
-    /// None.
+    /// None, but the ledger is in reach. So a producer without idempotence hears what became of its batches,
+    /// however long that takes.
+    Behind,
+    /// None, and what is unanswered may never be answered here.
     Closed,
 }
 

@@ -54,7 +54,7 @@ const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(1);
 const WARN_OF_CROWD_EVERY: Duration = Duration::from_secs(60);
 /// How long a newcomer waits for a broker that is about to open, before it is sent elsewhere.
 const OPENING_PATIENCE: Duration = Duration::from_millis(100);
-/// How long a broker that closes waits for the verdicts that it owes.
+/// How long a broker that is closed waits for the verdicts that it owes.
 const PARTING_PATIENCE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
@@ -258,7 +258,7 @@ async fn converse(
         tokio::select! {
             biased;
             openness = &mut changed => match openness {
-                Openness::Closed => break,
+                Openness::Closed | Openness::Behind => break,
                 Openness::Doubtful if !connection.lacks_idempotence() => break,
                 Openness::Doubtful | Openness::Open => changed.set(change_from(openness)),
             },
@@ -297,13 +297,15 @@ async fn converse(
         }
     }
     // A producer without idempotence would send an unanswered batch again, and it would run twice.
-    let part = async {
-        while connection.owes_verdicts()
-            && let Ok(response) = poll_fn(|it| connection.poll_response(it)).await
-        {
-            outbox.push(response.bytes, response.room, used);
-            outbox.send().await?;
+    if connection.lacks_idempotence() {
+        let mut openness = port.broker.openness.subscribe();
+        tokio::select! {
+            sent = send_verdicts(connection, &mut outbox) => sent?,
+            _ = openness.wait_for(|&now| now == Openness::Closed) => {}
         }
+    }
+    let part = async {
+        send_verdicts(connection, &mut outbox).await?;
         outbox.send().await?;
         outbox.writer.shutdown().await?;
         // Closing a socket with unread bytes resets it, and its peer then loses those responses.
@@ -311,6 +313,20 @@ async fn converse(
         Ok(())
     };
     timeout(PARTING_PATIENCE, part).await?
+}
+
+/// Answers the requests up to the last batch. Each one's own timeout bounds the wait.
+async fn send_verdicts(
+    connection: &mut Connection,
+    outbox: &mut Outbox<impl AsyncWrite + Unpin>,
+) -> io::Result<()> {
+    while connection.owes_verdicts()
+        && let Ok(response) = poll_fn(|context| connection.poll_response(context)).await
+    {
+        outbox.push(response.bytes, response.room, Instant::now());
+        timeout(TRANSFER_PATIENCE, outbox.send()).await??;
+    }
+    Ok(())
 }
 
 async fn read_request(

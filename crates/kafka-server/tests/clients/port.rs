@@ -183,6 +183,26 @@ fn a_doubtful_node_keeps_only_the_producers_whose_retries_would_run_twice() {
 }
 
 #[test]
+fn a_node_that_is_behind_answers_a_producer_without_idempotence_before_it_hangs_up() {
+    let (stage, mut writer) = (small_stage(), BatchWriter::default());
+    writer.push(None, Some(b"event"), &[]);
+    let mut request = [HEAD, &sized(&writer.finish(None, Compression::None))].concat();
+    // The request's timeout.
+    request[14..18].copy_from_slice(&i32::MAX.to_be_bytes());
+    stage.is_stalled.store(true, Relaxed);
+    let (mut producer, consumer) = (log_in(&stage, "writer"), log_in(&stage, "reader"));
+    producer.write_all(&sized(&request)).unwrap();
+    wait_until("the batch is taken", || stage.ledger.uncommitted() > 0);
+    stage.brokers[0].set_openness(Openness::Behind);
+    assert_eq!((&consumer).read(&mut [0]).unwrap(), 0);
+    std::thread::sleep(Duration::from_secs(2));
+    stage.is_stalled.store(false, Relaxed);
+    // No error, and the offset.
+    assert_eq!(receive(&producer).unwrap()[26..36], [0; 10]);
+    assert_eq!((&producer).read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
 fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
     // One batch takes all the room for responses.
     let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = 4 << 20);

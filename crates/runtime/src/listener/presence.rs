@@ -92,6 +92,7 @@ pub(super) struct Presence {
     is_fit: bool,
     is_open: bool,
     may_be_a_stall: bool,
+    is_cut_off: bool,
 }
 
 impl Presence {
@@ -119,7 +120,9 @@ impl Presence {
         };
         let patience_ticks = if all_may_restore { RECONFIGURING_TICKS } else { RESTORING_TICKS };
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
-        self.may_be_a_stall = is_cut_off && !self.lags && 2 * (self.peers.len() + 1) > nodes;
+        let hears_most = 2 * (self.peers.len() + 1) > nodes;
+        self.may_be_a_stall = is_cut_off && !self.lags && hears_most;
+        self.is_cut_off = is_cut_off && !hears_most;
         let must_close = is_cut_off || self.lags || self.restoring_ticks > patience_ticks;
         // A node that keeps pausing would have its clients leave and return each time.
         let was_dropped = self.waking_ticks > 0 && self.may_be_missed();
@@ -178,6 +181,11 @@ impl Presence {
     /// Whether it is closed only for want of an answer, though it hears most nodes.
     pub fn may_be_a_stall(&self) -> bool {
         self.may_be_a_stall
+    }
+
+    /// Whether the ledger does not answer it, and it hears no more than half of the nodes.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
     }
 
     /// Whether this node should leave its clients with a sibling for now, even if it is open.
@@ -306,7 +314,7 @@ mod tests {
             presence.handle_answer();
         }
         pass(&mut presence, CUT_OFF_TICKS + 1, 4, 1, None);
-        assert!(!presence.is_open() && !presence.beat().is_fit);
+        assert!(!presence.is_open() && !presence.beat().is_fit && presence.is_cut_off());
     }
 
     #[test]

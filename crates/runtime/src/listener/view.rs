@@ -74,8 +74,10 @@ impl View {
             }
             self.broker.set_openness(match is_open {
                 true => Openness::Open,
-                false if presence.may_be_a_stall() && stopping_ticks == 0 => Openness::Doubtful,
-                false => Openness::Closed,
+                false if stopping_ticks > 0 => Openness::Closed,
+                false if presence.may_be_a_stall() => Openness::Doubtful,
+                false if presence.is_cut_off() => Openness::Closed,
+                false => Openness::Behind,
             });
             let tick = tick(self.ledger.cluster().nodes.len());
             let next_tick = Instant::now() + tick;

@@ -8,15 +8,17 @@ use std::convert::Infallible;
 use std::iter::from_fn;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::{Changes, Spill};
 use ledgerline_protocol::saved::{Row, put_row, row_bytes, rows_in};
-use ledgerline_protocol::{Epoch, SavedChanges, Spillable, TableChanges};
+use ledgerline_protocol::{SavedChanges, Spillable, TableChanges};
 use ledgerline_support::background;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::row_sum::{sum_of_distinct, sum_of_last};
 use super::sorter::RangeSorter;
 
 /// About the size of a piece of sorted rows.
@@ -30,7 +32,6 @@ const SAMPLED_WRITES: usize = 20_000;
 pub struct Delta {
     /// By table, and then by slots.
     sections: Vec<Section>,
-    write_sum: u64,
     /// Where the pieces are, if they were too large for memory.
     spill: Spill,
 }
@@ -40,6 +41,7 @@ pub(super) struct Section {
     slots: Range<u16>,
     changes: TableChanges,
     sorted: OnceLock<Sorted>,
+    row_sum: OnceLock<u64>,
 }
 
 /// The last write of each key, in key order.
@@ -52,21 +54,25 @@ struct Sorted {
 impl Delta {
     /// Copies some writes. The last of each key counts.
     pub fn new<'a>(writes: impl IntoIterator<Item = Row<'a>>) -> Self {
-        Self::of_ranges([SavedChanges::of(Epoch(0), writes)])
+        Self::of_ranges([SavedChanges::of(writes)])
     }
 
     /// Takes the writes of ranges of slots that don't overlap. It copies no row.
     pub fn of_ranges(ranges: impl IntoIterator<Item = SavedChanges>) -> Self {
-        let (mut sections, mut write_sum) = (Vec::new(), 0u64);
+        let mut sections = Vec::new();
         for SavedChanges { slots, tables } in ranges {
             for changes in tables {
-                write_sum = write_sum.wrapping_add(changes.write_sum);
-                sections.push(Section { slots: slots.clone(), changes, sorted: OnceLock::new() });
+                sections.push(Section {
+                    slots: slots.clone(),
+                    changes,
+                    sorted: OnceLock::new(),
+                    row_sum: OnceLock::new(),
+                });
             }
         }
         sections.retain(|section| section.changes.writes > 0);
         sections.sort_by_key(|section| (section.table(), section.slots.start));
-        Self { sections, write_sum, spill: Spill::default() }
+        Self { sections, spill: Spill::default() }
     }
 
     /// Takes what a replica has written. If that is too large for memory, it is sorted at once.
@@ -80,7 +86,7 @@ impl Delta {
             changes.spill.note_reading(block.len());
             block.items(rows_in)
         });
-        Self { write_sum: whole.write_sum, ..Self::spilled(writes, &changes.spill) }
+        Self::spilled(writes, &changes.spill)
     }
 
     /// As [`Delta::new`], for rows that are too large for memory. It sorts them run by run.
@@ -101,7 +107,6 @@ impl Delta {
     /// Merges deltas, of which later ones win, and hands the result to `spill` piece by piece.
     pub fn merged<'a>(deltas: impl IntoIterator<Item = &'a Delta>, spill: &Spill) -> Self {
         let deltas = Vec::from_iter(deltas);
-        let write_sum = deltas.iter().map(|delta| delta.write_sum).fold(0, u64::wrapping_add);
         let mut runs = Vec::from_iter(deltas.iter().map(|delta| delta.rows()));
         let mut head_of = |run: usize| runs[run].next().map(|(key, row)| (Reverse(key), run, row));
         let mut heads: BinaryHeap<_> = (0..deltas.len()).filter_map(&mut head_of).collect();
@@ -125,7 +130,7 @@ impl Delta {
                 sections.push(Section::of_sorted(table, std::mem::take(&mut sorted)));
             }
         }
-        Self { sections, write_sum, spill: spill.clone() }
+        Self { sections, spill: spill.clone() }
     }
 
     /// The tables that have changed rows, in order.
@@ -218,9 +223,25 @@ impl Delta {
         self.sections.is_empty()
     }
 
-    /// The sum of all tables' [`TableChanges::write_sum`], which is the same on every replica.
-    pub fn write_sum(&self) -> u64 {
-        self.write_sum
+    /// The wrapping sum of a hash of each key's last row, which is the same on every replica. It sorts
+    /// nothing, and blocks.
+    pub fn row_sum(&self, threads: usize) -> u64 {
+        let sum_of = |section: &Section| match section.sorted.get() {
+            None => sum_of_last(&section.changes),
+            Some(sorted) => {
+                let sums = sorted.pieces.iter().map(|piece| {
+                    self.spill.note_reading(piece.len());
+                    piece.read(sum_of_distinct)
+                });
+                sums.fold(0, u64::wrapping_add)
+            }
+        };
+        let sum = AtomicU64::new(0);
+        let Ok(()) = background::share(threads, &self.sections, |section| {
+            sum.fetch_add(*section.row_sum.get_or_init(|| sum_of(section)), Relaxed);
+            Ok::<(), Infallible>(())
+        });
+        sum.into_inner()
     }
 
     /// A hash of the sorted rows, which the parts of earlier releases have in place of that sum.
@@ -274,7 +295,7 @@ impl Section {
     fn of_sorted(table: TableId, sorted: Sorted) -> Section {
         let (writes, blocks) = (sorted.rows, sorted.pieces.clone());
         let changes = TableChanges { writes, blocks, ..TableChanges::new(table) };
-        Section { slots: 0..SLOTS, changes, sorted: sorted.into() }
+        Section { slots: 0..SLOTS, changes, sorted: sorted.into(), row_sum: OnceLock::new() }
     }
 
     pub fn table(&self) -> TableId {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::objects::Objects;
 use super::part::PartRecord;
-use super::row_file::{RowFile, RowFileWriter};
+use super::row_file::{RowFile, RowFileWriter, Summing};
 use super::uploads::Uploads;
 use super::{DATA, LAYERS, PARTS, Result};
 
@@ -178,6 +178,16 @@ impl LayerWriter {
         Self { name, writer, files, uploads: Uploads::new(objects) }
     }
 
+    pub(super) fn summing(mut self, summing: Summing) -> Self {
+        self.writer.summing = summing;
+        self
+    }
+
+    /// The [sum](super::row_sum) of the tables that it has ended.
+    pub(super) fn row_sum(&self) -> u64 {
+        self.writer.row_sum
+    }
+
     /// Adds a row, or its deletion.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
@@ -199,7 +209,7 @@ impl LayerWriter {
     /// Returns the table's files, which may still be on their way, and is ready for another table.
     pub(super) fn end_table(&mut self) -> Result<Vec<RowFile>> {
         self.end_file()?;
-        self.writer = RowFileWriter::default();
+        self.writer.end_table();
         Ok(std::mem::take(&mut self.files))
     }
 

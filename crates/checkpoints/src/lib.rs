@@ -110,6 +110,7 @@ mod refusals;
 mod released;
 mod results;
 mod row_file;
+mod row_sum;
 mod rows;
 mod samples;
 mod scratch;

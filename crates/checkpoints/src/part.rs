@@ -8,7 +8,7 @@ use std::iter;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, try_join};
@@ -27,7 +27,7 @@ use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::outbox::Parcel;
 use super::results::{ResultsSegment, digest_results, write_results};
-use super::row_file::RowFile;
+use super::row_file::{RowFile, Summing};
 use super::sorter::RangeSorter;
 use super::topics::{Catalog, TopicsFile, digest_topics};
 use super::{
@@ -90,13 +90,13 @@ impl SortedPart {
         }
     }
 
-    /// This blocks.
+    /// Unless it is set aside, that has no sum of its rows yet. This blocks.
     fn summary(&self) -> Summary {
         let summarize = || Summary {
             previous: self.previous,
             lanes: self.lanes.clone(),
             rows_digest: None,
-            write_sum: Some(self.delta.write_sum()),
+            row_sum: None,
             results_digest: digest_results(&self.results),
             keys_digest: digest_keys(&self.keys),
             topics_digest: self.topics.as_deref().map(digest_topics),
@@ -135,11 +135,11 @@ impl PartRecord {
 struct Summary {
     previous: Epoch,
     lanes: Vec<LaneState>,
-    /// Parts of earlier releases have this [hash](Delta::hash_of_rows), and no sum.
+    /// Parts of earlier releases have this [hash](Delta::hash_of_rows), and no [sum](super::row_sum).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rows_digest: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    write_sum: Option<u64>,
+    row_sum: Option<u64>,
     results_digest: u64,
     keys_digest: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -148,7 +148,7 @@ struct Summary {
 
 impl Summary {
     fn difference(&self, other: &Summary) -> Option<&'static str> {
-        let rows = |summary: &Summary| (summary.rows_digest, summary.write_sum);
+        let rows = |summary: &Summary| (summary.rows_digest, summary.row_sum);
         let checks = [
             (self.lanes != other.lanes, "where their lanes stand"),
             (rows(self) != rows(other), "the changed rows"),
@@ -187,7 +187,8 @@ impl CheckpointStore {
         this.objects.parcel = Some(files.clone());
         let (writer, whole) = (this.clone(), part.clone());
         let record = spawn_blocking(move || {
-            write(&writer, &name_of(slots, whole.previous, whole.epoch), &whole, whole.summary())
+            let name = name_of(slots, whole.previous, whole.epoch);
+            write(&writer, &name, &whole, whole.summary(), Summing::StoredBlocks)
         });
         let topics = part.topics.clone().unwrap_or_default();
         let (record, catalogs) =
@@ -251,10 +252,14 @@ impl CheckpointStore {
                     .clone()
                     .map(|it| self.save_topics((&newest, shard), &name, it, ahead));
                 let topics = OptionFuture::from(topics).map(Option::transpose);
-                let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
-                let name = name.clone();
-                let record = spawn_blocking(move || write(&this, &name, &part, summary));
+                let (this, part, name) = (self.clone(), part.clone(), name.clone());
+                let summing = match newest.layout.replicas {
+                    1 => Summing::GivenRows,
+                    _ => Summing::StoredBlocks,
+                };
+                let record = spawn_blocking(move || write(&this, &name, &part, summary, summing));
                 let (record, topics) = try_join(record, topics).await?;
+                summary = record.summary.clone();
                 let own = document::encode(&PartRecord { topics, ..record });
                 if let Err(error) = found {
                     tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
@@ -263,11 +268,14 @@ impl CheckpointStore {
                 self.objects.decode(&path, &self.objects.create(&path, own).await?)?
             }
         };
-        if first.summary.write_sum.is_none() {
+        if first.summary.row_sum.is_none() {
             // A part that is set aside has no rows at hand. Its receipts have vouched for them.
             let delta = part.on_disk.is_none().then(|| part.delta.clone());
             let hash = spawn_blocking(move || delta.map(|delta| delta.hash_of_rows())).await;
-            (summary.rows_digest, summary.write_sum) = (hash.or(first.summary.rows_digest), None);
+            (summary.rows_digest, summary.row_sum) = (hash.or(first.summary.rows_digest), None);
+        } else if summary.row_sum.is_none() {
+            let (delta, threads) = (part.delta.clone(), self.threads);
+            summary.row_sum = Some(spawn_blocking(move || delta.row_sum(threads)).await);
         }
         if let Some(what) = first.summary.difference(&summary) {
             let SortedPart { epoch, previous, build, .. } = *part;
@@ -395,12 +403,13 @@ fn part_paths(previous: &Manifest, epoch: Epoch) -> Vec<String> {
     shards.map(|shard| part_name(previous, shard, previous.epoch(), epoch).index_path()).collect()
 }
 
-/// Writes the files, and returns the document that lists them.
+/// Writes the files, and returns the document that lists them, with the sum of their rows.
 fn write(
     CheckpointStore { objects, threads, spares, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
+    summing: Summing,
 ) -> Result<PartRecord> {
     if let Some(OnDisk { document, files, .. }) = part.on_disk.as_deref() {
         files.upload(objects, "")?;
@@ -424,8 +433,9 @@ fn write(
     let unshelved = Vec::from_iter(unshelved.cloned());
     // Each thread takes the results, or a run of rows, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.runs(LEAST_RUN_BYTES).map(Some)));
+    let row_sum = AtomicU64::new(0);
     background::share(*threads, 0..*threads, |_| {
-        let mut writer = LayerWriter::new(objects, name.clone());
+        let mut writer = LayerWriter::new(objects, name.clone()).summing(summing);
         let mut sorter = RangeSorter::default();
         for task in iter::from_fn(|| tasks.lock().next()) {
             let Some(run) = task else {
@@ -448,9 +458,11 @@ fn write(
             let files = writer.end_table()?;
             record.lock().files.extend(files.into_iter().map(|file| (table.0, file)));
         }
+        row_sum.fetch_add(writer.row_sum(), Relaxed);
         writer.uploads.finish()
     })?;
     let mut record = record.into_inner();
+    record.summary.row_sum = Some(row_sum.into_inner());
     record.files.sort_by_key(|(table, file)| (*table, file.slots.start));
     if let Some(parcel) = &objects.parcel {
         parcel.results.get_or_init(|| record.results.clone());

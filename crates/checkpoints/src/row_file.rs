@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::{Packer, Unpacker};
+use super::row_sum::sum_of_distinct;
 
 const MAGIC: &[u8; 8] = b"LLROWS\x03\x00";
 /// Such a file differs only in that none of its blocks is a [grid](super::grid).
@@ -136,6 +137,17 @@ impl Block {
     }
 }
 
+/// Where a writer takes the [sum](super::row_sum) of its rows from.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Summing {
+    #[default]
+    Nowhere,
+    /// The rows that it is given. That will do if no other replica checks them.
+    GivenRows,
+    /// Each finished block, which it decodes as a reader would.
+    StoredBlocks,
+}
+
 /// Encodes one table's rows, given in key order, as a series of files.
 #[derive(Default)]
 pub(super) struct RowFileWriter {
@@ -147,6 +159,9 @@ pub(super) struct RowFileWriter {
     last_slot: u16,
     packer: Packer,
     blocks_until_try: u32,
+    pub summing: Summing,
+    pub row_sum: u64,
+    unpacker: Unpacker,
 }
 
 impl RowFileWriter {
@@ -177,6 +192,11 @@ impl RowFileWriter {
         if self.block.len() >= BLOCK_BYTES {
             self.end_block();
         }
+    }
+
+    /// Gets ready for another table, whose files then do not depend on this one.
+    pub fn end_table(&mut self) {
+        self.blocks_until_try = 0;
     }
 
     /// Whether it is time to [`Self::take_file`].
@@ -213,17 +233,36 @@ impl RowFileWriter {
             self.file_first_slot = self.block_first_slot;
         }
         let packed = self.compress();
+        self.store_block(packed);
+    }
+
+    fn store_block(&mut self, packed: Option<Vec<u8>>) {
         let stored = packed.as_ref().unwrap_or(&self.block);
         self.index.put_u16_le(self.block_first_slot);
         self.index.put_u16_le(self.last_slot);
         self.index.put_u32_le(stored.len() as u32);
         self.index.put_u32_le(self.block.len() as u32);
-        self.index.put_u64_le(xxh3_64(stored));
+        let checksum = xxh3_64(stored);
+        self.index.put_u64_le(checksum);
         // A large file gets all its room at once, as the allocator would keep each smaller buffer.
         if self.file.len() > MAX_BLOCK_BYTES {
             self.file.reserve_exact((FILE_BYTES + MAX_BLOCK_BYTES).saturating_sub(self.file.len()));
         }
+        let start = self.file.len();
         self.file.extend_from_slice(stored);
+        if self.summing == Summing::StoredBlocks {
+            let (slots, raw_bytes) =
+                (self.block_first_slot..self.last_slot + 1, self.block.len() as u32);
+            let block =
+                Block { slots, range: start as u64..self.file.len() as u64, raw_bytes, checksum };
+            let decoded = block.decode(&self.file[start..], &mut self.block, &mut self.unpacker);
+            decoded.expect(
+                "a block reads back as it was written, unless this machine's memory is faulty",
+            );
+        }
+        if self.summing != Summing::Nowhere {
+            self.row_sum = self.row_sum.wrapping_add(sum_of_distinct(&self.block));
+        }
         self.block.clear();
     }
 
@@ -241,4 +280,20 @@ impl RowFileWriter {
         }
         Some(packed)
     }
+}
+
+#[test]
+fn a_bit_that_flips_while_a_block_is_compressed_changes_the_sum() {
+    let sum_with_flip = |flip: u8| {
+        let mut writer = RowFileWriter { summing: Summing::StoredBlocks, ..Default::default() };
+        (0..=255).for_each(|byte| writer.push(&[0, 0, 9, byte], Some(b"a balance")));
+        let (given, mut packed) = (sum_of_distinct(&writer.block), writer.compress().unwrap());
+        let balance = packed.windows(9).position(|bytes| bytes == b"a balance").unwrap();
+        packed[balance] ^= flip;
+        writer.store_block(Some(packed));
+        (given, writer.row_sum)
+    };
+    let ((given, intact), (_, flipped)) = (sum_with_flip(0), sum_with_flip(4));
+    assert_eq!(intact, given);
+    assert_ne!(flipped, given);
 }

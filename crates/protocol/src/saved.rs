@@ -7,15 +7,14 @@
 //! ```
 //!
 //! A key may come several times, and then its last row counts. The order and the repeats differ from
-//! replica to replica, so replicas compare a [sum of their writes](write_hash) and not these bytes.
+//! replica to replica, so replicas compare only the rows that count.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline_api::erased::{SLOTS, TableId, table_of};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, Spillable};
+use crate::Spillable;
 
 /// A stored key and its value, which is `None` for a deleted row.
 pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -34,9 +33,6 @@ pub struct SavedChanges {
 pub struct TableChanges {
     /// Which one it is.
     pub table: TableId,
-    /// The wrapping sum of each write's [`write_hash`]. It includes writes that a later one has
-    /// replaced, whether or not the blocks still hold them.
-    pub write_sum: u64,
     /// How many rows the blocks hold, repeats included.
     pub writes: usize,
     /// What [`put_row`] has made of the writes, oldest first. No row spans two blocks.
@@ -44,14 +40,13 @@ pub struct TableChanges {
 }
 
 impl SavedChanges {
-    /// Copies the writes of one epoch, which may be in any slot.
-    pub fn of<'a>(epoch: Epoch, writes: impl IntoIterator<Item = Row<'a>>) -> SavedChanges {
+    /// Copies some writes, which may be in any slot.
+    pub fn of<'a>(writes: impl IntoIterator<Item = Row<'a>>) -> SavedChanges {
         let mut tables = BTreeMap::<TableId, (TableChanges, Vec<u8>)>::new();
         for (key, row) in writes {
             let table = table_of(key);
             let empty = || (TableChanges::new(table), Vec::new());
             let (changes, block) = tables.entry(table).or_insert_with(empty);
-            changes.write_sum = changes.write_sum.wrapping_add(write_hash(epoch, key, row));
             changes.writes += 1;
             put_row(block, key, row);
         }
@@ -65,7 +60,7 @@ impl SavedChanges {
 impl TableChanges {
     /// No changes yet.
     pub fn new(table: TableId) -> TableChanges {
-        TableChanges { table, write_sum: 0, writes: 0, blocks: Vec::new() }
+        TableChanges { table, writes: 0, blocks: Vec::new() }
     }
 
     /// The size of the blocks.
@@ -77,14 +72,6 @@ impl TableChanges {
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
         self.blocks.iter().flat_map(|block| block.items(rows_in))
     }
-}
-
-/// What one write adds to [`TableChanges::write_sum`]. With the epoch in the hash, the sum
-/// also tells in which order a key's writes came.
-#[inline]
-pub fn write_hash(epoch: Epoch, key: &[u8], row: Option<&[u8]>) -> u64 {
-    let of_key = xxh3_64_with_seed(key, epoch.0);
-    row.map_or(of_key, |row| xxh3_64_with_seed(row, of_key))
 }
 
 /// Appends a row.
@@ -173,19 +160,10 @@ mod tests {
         let large = [9; 300];
         let writes: [Row; 4] =
             [(KEY, Some(&large)), (&KEY[..3], Some(b"")), (KEY, None), (KEY, Some(b"last"))];
-        let changes = SavedChanges::of(Epoch(5), writes);
+        let changes = SavedChanges::of(writes);
         let [table] = &changes.tables[..] else { panic!("one table was written to") };
         assert!(table.iter().eq(writes));
         let bytes: usize = table.iter().map(|(key, row)| row_bytes(key, row)).sum();
         assert_eq!((table.writes, table.bytes()), (4, bytes as u64));
-    }
-
-    #[test]
-    fn the_sum_tells_the_order_of_a_keys_writes_and_a_deletion_from_an_empty_row() {
-        let sum = |first: Option<&[u8]>, second: Option<&[u8]>| {
-            write_hash(Epoch(1), KEY, first).wrapping_add(write_hash(Epoch(2), KEY, second))
-        };
-        assert_ne!(sum(Some(b"a"), Some(b"b")), sum(Some(b"b"), Some(b"a")));
-        assert_ne!(sum(Some(b"a"), None), sum(Some(b"a"), Some(b"")));
     }
 }

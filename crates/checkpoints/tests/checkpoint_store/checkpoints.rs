@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_checkpoints::{CheckpointStoreError, Delta, Files, KnownResults, put_row};
-use ledgerline_protocol::{Epoch, ShardId};
+use ledgerline_checkpoints::{
+    CheckpointStoreError, Delta, Files, KnownResults, SortedPart, put_row,
+};
+use ledgerline_protocol::{Epoch, SavedChanges, ShardId};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use rand::RngExt;
@@ -25,7 +27,7 @@ proptest! {
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let (forwards, backwards) = (Delta::new(rows.clone()), Delta::new(rows.clone().rev()));
         prop_assert!(backwards.rows().eq(rows));
-        prop_assert_eq!(forwards.write_sum(), backwards.write_sum());
+        prop_assert_eq!(forwards.row_sum(1), backwards.row_sum(1));
     }
 
     #[test]
@@ -42,14 +44,15 @@ proptest! {
     ) {
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let last: BTreeMap<_, _> = rows.clone().collect();
-        let write_sum = Delta::new(rows.clone()).write_sum();
+        let row_sum = Delta::new(last.clone()).row_sum(1);
         let (all, spill) = (Vec::from_iter(rows.clone()), Default::default());
         let runs: Vec<_> = all.chunks(40).map(|run| Delta::new(run.iter().copied())).collect();
         let merged = Delta::merged(&runs, &spill);
         for delta in [Delta::new(rows.clone()), Delta::spilled(rows, &spill), merged] {
+            prop_assert_eq!(delta.row_sum(2), row_sum);
             prop_assert!(delta.rows().eq(last.clone()));
             let changed_rows: usize = delta.tables().map(|table| delta.changed_rows(table)).sum();
-            prop_assert_eq!((changed_rows, delta.write_sum()), (last.len(), write_sum));
+            prop_assert_eq!(changed_rows, last.len());
         }
     }
 }
@@ -138,6 +141,23 @@ fn a_replica_that_computed_something_else_is_told_so_and_changes_nothing() {
 }
 
 #[test]
+fn a_bit_that_flips_in_the_uploaders_memory_is_noticed_by_its_sibling() {
+    let mut ledger = Ledger::in_folder(1, 4);
+    let mut changes = ledger.random_changes(50, 20);
+    changes.insert(key(0, 1000), Some(b"a balance".to_vec()));
+    let (shard, sibling) = ledger.parts(&changes).remove(0);
+    let mut held = SavedChanges::of(sibling.delta.rows());
+    let mut block = held.tables[0].blocks[0].read(<[u8]>::to_vec);
+    let balance = block.windows(9).position(|bytes| bytes == b"a balance").unwrap();
+    block[balance] ^= 4;
+    held.tables[0].blocks[0] = block.into();
+    let uploader = SortedPart { delta: Delta::of_ranges([held]).into(), ..sibling.clone() };
+    assert!(wait(ledger.checkpoint_store.upload_part(shard, &uploader)).unwrap());
+    let outcome = wait(ledger.checkpoint_store.upload_part(shard, &sibling));
+    assert!(matches!(outcome, Err(CheckpointStoreError::Diverged { .. })), "{outcome:?}");
+}
+
+#[test]
 fn a_part_that_an_earlier_release_left_is_compared_by_its_rows() {
     let mut ledger = Ledger::in_folder(2, 4);
     let changes = ledger.random_changes(50, 20);
@@ -148,7 +168,7 @@ fn a_part_that_an_earlier_release_left_is_compared_by_its_rows() {
     let files = ledger.checkpoint_store.files();
     let path = wait(files.list("parts")).unwrap().remove(0).path;
     let mut record: serde_json::Value = wait(files.read(&path)).unwrap();
-    record["summary"].as_object_mut().unwrap().remove("write_sum").unwrap();
+    record["summary"].as_object_mut().unwrap().remove("row_sum").unwrap();
     record["summary"]["rows_digest"] = xxhash_rust::xxh3::xxh3_64(&sorted).into();
     wait(files.put(&path, Files::encode(&record))).unwrap();
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use ledgerline_api::erased::{SLOTS, slot_of};
 use ledgerline_checkpoints::{Delta, Merged};
-use ledgerline_protocol::{Epoch, SavedChanges, ShardId};
+use ledgerline_protocol::{SavedChanges, ShardId};
 use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -75,14 +75,14 @@ fn a_part_is_the_same_however_many_threads_sort_and_upload_it() {
         let range = |range: u16| {
             let slots = range * 512..(range + 1) * 512;
             let own = rows.clone().filter(|(key, _)| slots.contains(&slot_of(key)));
-            SavedChanges { slots: slots.clone(), ..SavedChanges::of(Epoch(0), own) }
+            SavedChanges { slots: slots.clone(), ..SavedChanges::of(own) }
         };
         let ranges = || Delta::of_ranges((0..SLOTS / 512).rev().map(range));
         // The state store may or may not have had a table sorted already.
         let (delta, unsorted) = (ranges(), ranges());
         delta.sort(&Vec::from_iter(delta.tables()), threads);
         assert!(delta.rows().eq(rows.clone()) && delta.len() == changes.len());
-        assert_eq!(delta.write_sum(), part.delta.write_sum());
+        assert_eq!([delta.row_sum(threads), unsorted.row_sum(threads)], [part.delta.row_sum(1); 2]);
         part.delta = if threads == 2 { delta } else { unsorted }.into();
         let checkpoint_store = ledger.checkpoint_store.with_threads(threads);
         assert!(wait(checkpoint_store.upload_part(shard, &part)).unwrap());
@@ -103,6 +103,9 @@ fn a_tables_changed_rows_are_estimated_without_their_repeats() {
     let delta = Delta::new(keys.iter().map(|key| (&key[..], None)));
     let estimate = delta.changed_rows(delta.tables().next().unwrap());
     assert!((45_000..55_000).contains(&estimate), "{estimate}");
+    let sorted =
+        Delta::merged([&Delta::new(keys.iter().map(|key| (&key[..], None)))], &Default::default());
+    assert_eq!(delta.row_sum(1), sorted.row_sum(1));
 }
 
 #[test]

@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, slot_of, table_of};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{Fetched, KeyFilter, RangeRows, ResidentTable, RowHandle, Setup, SlotRows};
-use ledgerline_protocol::saved::write_hash;
 use ledgerline_protocol::{Epoch, Layout, NodeId, RangeId, Settings, ShardId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -52,7 +51,6 @@ struct Rig {
     window: VecDeque<Found>,
     /// What the range's saved changes come to, and the sum of the writes since the last of them.
     saved: Map,
-    write_sum: u64,
     unstored: VecDeque<Epoch>,
     is_resident: [bool; 2],
 }
@@ -94,7 +92,6 @@ impl Rig {
             epoch: Epoch(1),
             window: VecDeque::new(),
             saved: Map::new(),
-            write_sum: 0,
             unstored: VecDeque::new(),
             is_resident: [false; 2],
         }
@@ -163,7 +160,6 @@ impl Rig {
         self.range.write(self.epoch, writes.clone());
         for (key, _, row) in writes {
             apply(&mut self.model, key, row);
-            self.write_sum = self.write_sum.wrapping_add(write_hash(self.epoch, key, row));
         }
         if self.dice.random_ratio(1, 3) {
             self.save();
@@ -174,8 +170,6 @@ impl Rig {
     fn save(&mut self) {
         self.range.save(self.epoch);
         let tables = self.range.saved(self.epoch).unwrap().tables;
-        let sums = tables.iter().map(|table| table.write_sum);
-        assert_eq!(sums.fold(0, u64::wrapping_add), std::mem::take(&mut self.write_sum));
         for table in &tables {
             assert_eq!(table.iter().count(), table.writes);
             table.iter().for_each(|(key, row)| apply(&mut self.saved, key, row));

@@ -378,7 +378,7 @@ impl Uploader {
             let is_sorted =
                 |&table: &_| !writer.is_left_to_engine(table) && !writer.may_append(table);
             unstored.sort(&Vec::from_iter(unstored.tables().filter(is_sorted)), threads);
-            if flushed.iter().any(|delta| !delta.is_empty() || delta.write_sum() != 0) {
+            if flushed.iter().any(|delta| !delta.is_empty()) {
                 let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
                 whole.delta = Arc::new(Delta::merged(all, &part.rows.spill));
             }

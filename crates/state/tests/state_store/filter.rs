@@ -181,10 +181,9 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     assert_eq!(rig.misses(&keys(0, 118_000..120_000)), 0, "the newest rows are cached");
     // Each checkpoint is a sorted file until the table has over 1 MiB, and is appended after that.
     let files = |rig: &Rig| (table(rig).sorted_files, table(rig).row_files);
-    let before = files(&rig);
-    assert!(matches!(before, (25..30, 7..11)), "{before:?}");
+    assert_eq!(files(&rig), (28, 8));
     rig = rig.restart();
-    assert_eq!(files(&rig), before);
+    assert_eq!(files(&rig), (28, 8));
     // Old rows are read, changed and deleted as in any other table.
     rig.write(&keys(0, 0..100).into_iter().map(|it| (it, None)).collect());
     rig.put(&keys(0, 100..200), 20);
@@ -204,6 +203,15 @@ fn a_table_that_is_mostly_inserted_into_is_compacted_in_the_end() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(wait_until(|| rig.store.report().tables[0].sorted_files < 1024));
     assert!(rig.store.report().tables[0].mostly_inserted);
+    assert!(let_through(&rig) < 30);
+    rig.restart().misses(&keys(0, 0..120_000));
+}
+
+#[test]
+fn a_table_that_appends_has_few_files_however_many_checkpoints_it_has_had() {
+    let rig = with_rows(4 << 20, 1100, 100);
+    let table = rig.store.report().tables.remove(0);
+    assert_eq!((table.sorted_files, table.row_files, table.mostly_inserted), (526, 7, true));
     assert!(let_through(&rig) < 30);
     rig.restart().misses(&keys(0, 0..120_000));
 }

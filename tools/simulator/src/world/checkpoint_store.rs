@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, table_of};
+use ledgerline_checkpoints::Delta;
 use ledgerline_engine::RestoredKeys;
 use ledgerline_engine::{Changes, Input, KeyRecords, Part, SetAside};
 use ledgerline_protocol::{
@@ -57,8 +58,6 @@ struct Content {
     keys: Vec<KeyRecords>,
     topics: Option<SavedTopics>,
     changes: BTreeMap<Bytes, Option<Bytes>>,
-    /// What real nodes compare in place of the changes.
-    write_sum: u64,
 }
 
 pub struct Checkpointer {
@@ -70,8 +69,6 @@ pub struct Checkpointer {
     set_aside: Epoch,
     /// The rows on its disk that are ahead of the stored checkpoint.
     pub flushed: BTreeMap<Bytes, Option<Bytes>>,
-    /// The sum of the writes that it has flushed since its last part.
-    flushed_sum: u64,
 }
 
 impl Checkpointer {
@@ -82,7 +79,6 @@ impl Checkpointer {
             is_storing: false,
             set_aside: Epoch(0),
             flushed: BTreeMap::new(),
-            flushed_sum: 0,
         }
     }
 }
@@ -91,11 +87,6 @@ fn copy_of(rows: &Changes) -> BTreeMap<Bytes, Option<Bytes>> {
     let (copy, ranges) = (Bytes::copy_from_slice, rows.ranges());
     let rows = ranges.iter().flat_map(|range| &range.tables).flat_map(|table| table.iter());
     rows.map(|(key, row)| (copy(key), row.map(copy))).collect()
-}
-
-fn add_write_sums(sum: u64, rows: &Changes) -> u64 {
-    let tables = rows.ranges().into_iter().flat_map(|range| range.tables);
-    tables.fold(sum, |sum, table| sum.wrapping_add(table.write_sum))
 }
 
 impl CheckpointStore {
@@ -182,8 +173,6 @@ impl World<'_> {
         self.coverage.note("rows flushed");
         let Checkpointer { pending, is_storing, .. } = &self.process(id).checkpointer;
         check!(pending.is_empty() && !is_storing, Conduct, "a flush overtakes a checkpoint");
-        let flushed_sum = &mut self.process(id).checkpointer.flushed_sum;
-        *flushed_sum = add_write_sums(*flushed_sum, rows);
         let (rows, delay) = (copy_of(rows), self.delay(self.scenario.latencies.fetch));
         self.later(id, delay, move |world| {
             world.process(id).residence.follow(&rows);
@@ -223,7 +212,6 @@ impl World<'_> {
 
     pub(super) fn save(&mut self, id: ProcessId, part: &Part) -> Verdict {
         let (node, epoch) = (self.process(id).node, part.epoch);
-        let flushed_sum = std::mem::take(&mut self.process(id).checkpointer.flushed_sum);
         let (own, checkpointer) = (copy_of(&part.rows), &self.process(id).checkpointer);
         let is_first = checkpointer.pending.is_empty() && !checkpointer.is_storing;
         let flushed = checkpointer.flushed.clone().into_iter().filter(|_| is_first);
@@ -236,7 +224,6 @@ impl World<'_> {
             keys: part.keys.clone(),
             topics: part.topics.as_deref().map(SavedTopics::of),
             changes: flushed.chain(own.clone()).collect(),
-            write_sum: add_write_sums(flushed_sum, &part.rows),
         };
         let ever_resident = &self.process(id).residence.ever_resident;
         let is_stored = |key: &[u8]| !ever_resident.contains(&table_of(key).0);
@@ -246,7 +233,13 @@ impl World<'_> {
         let is_compact = copies.iter().all(|(key, &copies)| copies <= 2 || !is_stored(key));
         let owned =
             content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
-        check!(is_compact && owned, Conduct, "{node} saved a row thrice, or another shard's");
+        check!(is_compact && owned, Conduct, "{node} kept a row thrice, or another shard's");
+        // As on a real node, one replica's sum comes from its writes, and the other's from what it uploads.
+        let delta = Delta::of_ranges(part.rows.ranges());
+        let unsorted_sum = delta.row_sum(1);
+        let is_distinct = delta.rows().eq(own.iter().map(|(key, row)| (&key[..], row.as_deref())));
+        let is_same = Delta::new(delta.rows()).row_sum(1) == unsorted_sum;
+        check!(is_distinct && is_same, Conduct, "{node} saved a row twice, or not its last value");
         let first = self.checkpoint_store.parts.get(&(epoch, node.shard));
         let agrees = first.is_none_or(|first| first.content == content);
         if !agrees && first.is_some_and(|first| part.build.is_none() || first.build != part.build) {

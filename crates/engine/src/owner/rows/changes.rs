@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_api::erased::{SLOTS, table_of};
-use ledgerline_protocol::Epoch;
-use ledgerline_protocol::saved::{SavedChanges, write_hash};
+use ledgerline_api::erased::SLOTS;
+use ledgerline_protocol::saved::SavedChanges;
 
 use super::generation::{Generation, Overflow};
 use super::index::NextIndex;
@@ -25,10 +24,7 @@ impl Changes {
     pub fn of<'a>(changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Changes {
         let overflow = Overflow { after_bytes: u64::MAX, spill: Spill::default() };
         let mut rows = Generation::new(NextIndex::default().take(0), overflow);
-        for (key, row) in changes {
-            rows.add_to_sum(table_of(key), write_hash(Epoch(0), key, row));
-            rows.log_resident_write((key, row));
-        }
+        changes.into_iter().for_each(|write| rows.log_resident_write(write));
         rows.seal();
         Changes { generations: vec![(0..SLOTS, Arc::new(rows))], spill: Spill::default() }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, table_of};
-use ledgerline_protocol::saved::{SavedChanges, put_row, write_hash};
+use ledgerline_protocol::saved::{SavedChanges, put_row};
 use ledgerline_protocol::{Epoch, RangeId};
 
 use super::cold::ColdRows;
@@ -246,8 +246,7 @@ impl RangeRows {
         Some(row.filter(|row| !(expires && now.has_expired(row))))
     }
 
-    /// Stores rows, or deletes them. They need not have been found or read. Every replica must make
-    /// the same writes in an epoch, though it may order those to different keys as it likes.
+    /// Stores rows, or deletes them. They need not have been found or read.
     #[inline]
     pub fn write<'k>(
         &mut self,
@@ -273,12 +272,10 @@ impl RangeRows {
             self.load(keys, true, &mut loads);
             // This needs nothing that is on its way from memory, so it comes first.
             for &(key, _, row, probe) in &burst {
-                let open = &mut self.generations.open;
-                open.add_to_sum(table_of(key), write_hash(epoch, key, row));
                 if probe.is_some()
                     && (row.is_some() || !planted!("a-delete-in-place-is-not-logged"))
                 {
-                    open.log_resident_write((key, row));
+                    self.generations.open.log_resident_write((key, row));
                 }
             }
             for (key, handle, row, probe) in &burst {

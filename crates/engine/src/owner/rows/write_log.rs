@@ -36,7 +36,6 @@ pub(super) struct WriteLog {
 struct Tail {
     rows: Vec<u8>,
     block: usize,
-    write_sum: u64,
     writes: usize,
     earlier_bytes: usize,
 }
@@ -52,13 +51,6 @@ impl WriteLog {
             self.tails.resize_with(usize::from(table.0) + 1, Tail::default);
         }
         &mut self.tails[usize::from(table.0)]
-    }
-
-    /// Adds to a table's sum of writes, whether or not the write is in the log.
-    #[inline(always)]
-    pub fn add_to_sum(&mut self, table: TableId, hash: u64) {
-        let tail = self.tail(table);
-        tail.write_sum = tail.write_sum.wrapping_add(hash);
     }
 
     /// Whether the next write is sure to get a true position.
@@ -144,8 +136,7 @@ impl WriteLog {
 
     /// A sealed log's changes, by table, up to the last one that has been written to.
     pub fn tables(&self) -> Vec<TableChanges> {
-        let totals = |(table, &Tail { write_sum, writes, .. }): (u8, &Tail)| TableChanges {
-            write_sum,
+        let totals = |(table, &Tail { writes, .. }): (u8, &Tail)| TableChanges {
             writes,
             ..TableChanges::new(TableId(table))
         };

@@ -12,7 +12,6 @@
 mod in_order;
 mod writes;
 
-use ledgerline_api::erased::TableId;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::saved::Row;
 
@@ -321,12 +320,6 @@ impl Generation {
     fn append(&mut self, write: Row) -> Position {
         let Generation { log, rows, overflow, .. } = self;
         log.push(write, || (overflow.after_bytes / 4 * 3).saturating_sub(rows.memory_bytes()))
-    }
-
-    /// Adds to a table's sum of writes.
-    #[inline(always)]
-    pub fn add_to_sum(&mut self, table: TableId, hash: u64) {
-        self.log.add_to_sum(table, hash);
     }
 
     #[inline]

@@ -59,6 +59,7 @@ impl Generation {
     /// A sealed generation's writes, by table. Those in cells are copied.
     pub fn saved(&self) -> Vec<TableChanges> {
         let mut tables = self.log.tables();
+        tables.extend((0..=u8::MAX).skip(tables.len()).map(TableId).map(TableChanges::new));
         let mut blocks = vec![Vec::new(); tables.len()];
         let end_block = |table: &mut TableChanges, block: Vec<u8>| match self.has_spilled() {
             _ if block.is_empty() => {}
@@ -77,7 +78,7 @@ impl Generation {
         tables.iter_mut().zip(blocks).for_each(|(table, block)| end_block(table, block));
         self.keys.check();
         self.rows.check();
-        tables.retain(|table| table.writes > 0 || table.write_sum != 0);
+        tables.retain(|table| table.writes > 0);
         tables
     }
 }

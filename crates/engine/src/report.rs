@@ -157,18 +157,18 @@ pub struct Trace {
     pub sample: Vec<Vec<Vec<u8>>>,
     /// Events of all lanes.
     pub all_events: u32,
-    /// Events in the largest group. With the hub, those that ran there, which only its shard knows.
+    /// Events that ran on the hub. Only its shard knows.
     pub largest_group: u32,
-    /// With the hub, how many epochs may be lent at once.
+    /// How many epochs may be lent at once.
     pub lent_epochs: u32,
-    /// Whether it declared too much to be planned, so that one executor ran it all.
-    pub unplanned: bool,
-    /// How many more times than once this shard lent, because executors ran in slices.
+    /// Whether a batch declared too many keys, so that the hub declared some of its events again.
+    pub has_undeclared: bool,
+    /// How many slices the hub ran after the first.
     pub later_slices: u32,
-    /// How often this shard has lent rows that events looked up.
+    /// How often the hub asked owners for rows.
     pub rounds: u32,
-    /// How many of this shard's executors had work, or how many parts the hub's had if there were several.
-    pub executors: u8,
+    /// On how many threads the hub ran it, if on several.
+    pub parts: u8,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.
@@ -181,13 +181,13 @@ pub struct Trace {
     pub logged: Option<Duration>,
     /// When they were all declared.
     pub declared: Option<Duration>,
-    /// When its part of the plan arrived.
-    pub planned: Option<Duration>,
+    /// When every lane's keys were here.
+    pub gathered: Option<Duration>,
     /// When its rows were in memory.
     pub fetched: Option<Duration>,
     /// When it lent them.
     pub lent: Option<Duration>,
-    /// When the last of its executors had all its events and rows.
+    /// When the hub had all its events and rows.
     pub borrowed: Option<Duration>,
     /// When they had all come back.
     pub returned: Option<Duration>,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{TableSchema, table_of};
 use ledgerline_protocol::receipt::Round;
@@ -72,7 +73,7 @@ impl Setup {
     }
 
     /// Spills a body that one huge transaction has made far larger than a slice. A node may have to
-    /// hold one for each executor at once.
+    /// hold several at once.
     pub(crate) fn spill_if_huge(&self, body: impl Into<Spillable>) -> Spillable {
         let body = body.into();
         if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
@@ -89,6 +90,19 @@ impl Setup {
         let bytes = bytes.into();
         let stays = bytes.len() <= self.batch_share_bytes() || bytes.is_spilled();
         if stays { bytes } else { self.spill.keep(bytes) }
+    }
+
+    /// The same for a part that comes in pieces, each of which may be too small for a file of its own.
+    pub(crate) fn spill_pieces_if_over_share(&self, pieces: Vec<Bytes>) -> Vec<Spillable> {
+        if pieces.iter().map(Bytes::len).sum::<usize>() <= self.batch_share_bytes() {
+            return pieces.into_iter().map(Spillable::from).collect();
+        }
+        let (joined, mut end) = (self.spill.keep(pieces.concat()), 0);
+        let place_of = |piece: Bytes| {
+            end += piece.len();
+            joined.slice(end - piece.len()..end)
+        };
+        pieces.into_iter().map(place_of).collect()
     }
 
     /// A payload of one batch, which is spilled likewise.

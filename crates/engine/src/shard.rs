@@ -42,7 +42,7 @@ impl Shard {
         let now = context.now;
         timers.iter_mut().for_each(|timers| timers.handle_plan(calendar, now));
         let trace = context.trace(epoch);
-        (trace.planned, trace.time, trace.calendar) = (Some(now), time, calendar);
+        (trace.gathered, trace.time, trace.calendar) = (Some(now), time, calendar);
     }
 
     pub fn send(&mut self, payload: Payload) -> Result<(), Stop> {
@@ -54,7 +54,7 @@ impl Shard {
     }
 }
 
-/// An owner and an executor may have used different replicas' copies of a plan. If those differ, a
+/// An owner and the hub may have used different replicas' copies of a lane's payloads. If those differ, a
 /// payload that does not fit can show it before the copies are compared.
 impl From<Malformed> for Stop {
     fn from(error: Malformed) -> Stop {

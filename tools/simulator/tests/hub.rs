@@ -27,8 +27,8 @@ fn every_promise_holds_under_faults_and_a_restored_replica_has_the_marks_of_one_
         "rows flushed",
         "resident tables evicted",
         "payloads resent",
-        "executors side by side",
-        "executors side by side in slices",
+        "parts side by side",
+        "parts side by side in slices",
         "epochs with events both in their lanes and on the hub",
     ];
     assert_reached(&coverage, 5, &paths);

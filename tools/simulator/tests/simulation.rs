@@ -27,7 +27,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "copies stale",
         "crashes",
         "payloads resent",
-        "epochs without a plan",
+        "epochs with undeclared events",
         "events replied to",
         "fetches cut short",
         "foreign records stepped over",
@@ -60,8 +60,8 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "source records lost",
         "sources paused",
         "epochs with events both in their lanes and on the hub",
-        "executors side by side",
-        "executors side by side in slices",
+        "parts side by side",
+        "parts side by side in slices",
         "twins",
     ];
     for what in outcomes.into_iter().chain(rare_paths) {
@@ -124,7 +124,7 @@ fn scans_appends_and_look_ups_equal_the_serial_run_beside_every_other_feature() 
             _ => scenario.with_builds(),
         }
     }));
-    let rounds = ["beside other executors", "in sliced epochs", "in unplanned epochs"];
+    let rounds = ["in sliced epochs", "in epochs with undeclared events"];
     let rounds = rounds.map(|kind| format!("rounds {kind}"));
     for what in rounds
         .iter()

@@ -77,7 +77,7 @@ impl Overlay {
         let is_same =
             |entry: &Entry| entry.hash == hash && short::are_equal(keys.bytes_at(entry.key), key);
         let row = rows[self.by_key.find(widen(hash), is_same)?.slot.0 as usize];
-        row.is_changed.then_some(row.place)
+        (row.is_changed && !planted!("a-look-up-misses-a-lent-row")).then_some(row.place)
     }
 
     /// The rows of a span that the frame has changed, in its order, until it has enough that are present.
@@ -87,7 +87,9 @@ impl Overlay {
         (tables, keys): (&[TableSchema], &'k KeySet),
         rows: &[Row],
     ) -> Vec<(&'k [u8], Place)> {
-        while let Some(&entry) = self.changed.get(self.sorted) {
+        while let Some(&entry) = self.changed.get(self.sorted)
+            && !(planted!("a-scan-misses-the-last-insert") && self.sorted + 1 == self.changed.len())
+        {
             self.sorted += 1;
             if let Some(siblings) = self.siblings(keys.bytes_at(entry.key), (tables, keys), true) {
                 siblings.insert(rank(siblings, keys.bytes_at(entry.key), keys), entry);

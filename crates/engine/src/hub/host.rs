@@ -108,7 +108,8 @@ impl Host {
         let work = duty.lanes.iter().zip(payloads).flat_map(of_lane);
         let work = Vec::from_iter(work.filter(|(_, piece)| !piece.is_empty()));
         let facts = duty.facts;
-        mail.news.extend(self.epochs.range(epoch.next()..).next().map(|(&later, _)| later));
+        let later = self.epochs.range(epoch.next()..).next().map(|(&later, _)| later);
+        mail.news.extend(later.filter(|_| !planted!("an-early-epoch-waits-for-news")));
         if work.is_empty() {
             let parcels = Parcels::new(Vec::new(), vec![LateReturn::default(); ranges], 0);
             return self.send(epoch, parcels, None, mail, shard);
@@ -124,7 +125,7 @@ impl Host {
 
     /// Sends for threads to help with a run's parts.
     pub fn handle_forked(fork: Fork, Shard { context, .. }: &mut Shard) {
-        context.trace(fork.epoch).executors = fork.parts as u8;
+        context.trace(fork.epoch).parts = fork.parts as u8;
         for fork in std::iter::repeat_n(fork.clone(), fork.parts - 1) {
             context.spawn_guarded(fork.epoch, Urgency::Serial, |setup, guard| {
                 Ok(fork.help(setup, guard)?.into())

@@ -15,11 +15,11 @@ use super::facts::Facts;
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
 use super::private::{self, Ran};
 use super::runner::{self, SpareFrames};
-use crate::Stop;
 use crate::context::Urgency;
 use crate::sequencer::answer::Outcomes;
 use crate::sequencer::declare::Declared;
 use crate::shard::Shard;
+use crate::{Setup, Stop};
 
 /// One batch, from when it is declared until it has all its outcomes.
 pub(super) struct Passage {
@@ -33,7 +33,8 @@ pub(super) struct Passage {
 
 enum Stage {
     Declaring(Arc<Batch>, Vec<Option<Chunk>>),
-    Borrowing(Vec<Chunk>),
+    /// Each chunk's transactions are apart from it, as they may be spilled.
+    Borrowing(Vec<(Chunk, Spillable)>),
     Running(Vec<Option<Ran>>),
     /// It has these outcomes, and has had so many bodies from the hub.
     AtHub(Outcomes, u32),
@@ -103,7 +104,7 @@ impl Passage {
         let loans = self.lenders.iter().map(|from| name(epoch, Step::Loan, from.0, lane.0));
         self.awaited = Some(mail.expect(loans, shard));
         mail.news.insert(epoch);
-        self.stage = Stage::Borrowing(chunks);
+        self.stage = Stage::Borrowing(set_aside(chunks, &setup));
         Ok(Some(declared))
     }
 
@@ -117,7 +118,7 @@ impl Passage {
         while let Some(mut payloads) = mail.collect(&mut self.awaited, shard)? {
             match std::mem::replace(&mut self.stage, Stage::Over) {
                 Stage::Borrowing(chunks)
-                    if chunks.iter().all(|chunk| chunk.facts.transactions == 0) =>
+                    if chunks.iter().all(|(chunk, _)| chunk.facts.transactions == 0) =>
                 {
                     return Ok(Some(Outcomes::default()));
                 }
@@ -143,7 +144,7 @@ impl Passage {
 
     fn run(
         &mut self,
-        chunks: Vec<Chunk>,
+        chunks: Vec<(Chunk, Spillable)>,
         loans: Vec<Pieces>,
         (facts, spares): (Facts, &SpareFrames),
         Shard { context, .. }: &mut Shard,
@@ -154,7 +155,7 @@ impl Passage {
         loans.iter().all(|it| it.len() == chunks.len() * each).then_some(()).ok_or(MISSHAPEN)?;
         let share_bytes = limits.slice_bytes / chunks.len();
         self.stage = Stage::Running(chunks.iter().map(|_| None).collect());
-        for (index, chunk) in chunks.into_iter().enumerate() {
+        for (index, (mut chunk, transactions)) in chunks.into_iter().enumerate() {
             let mut by_range = vec![Bytes::new(); ranges];
             for (lender, pieces) in self.lenders.iter().zip(&loans) {
                 let own = &pieces[index * each..][..each];
@@ -163,6 +164,7 @@ impl Passage {
             let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.facts.keys);
             let spares = spares.clone();
             context.spawn_guarded(self.epoch, Urgency::RunsBeside, move |setup, guard| {
+                chunk.transactions = transactions.into_memory();
                 let ran = private::run(
                     (setup, &spares, guard),
                     (facts, lane, room_bytes),
@@ -210,6 +212,12 @@ impl Passage {
         self.awaited = Some(mail.expect(slice.map(|slice| Name { slice, ..first }), shard));
         mail.news.insert(self.epoch);
     }
+}
+
+/// Takes the chunks' transactions out. If those are over their batch's share, they wait on disk together.
+fn set_aside(mut chunks: Vec<Chunk>, setup: &Setup) -> Vec<(Chunk, Spillable)> {
+    let all = chunks.iter_mut().map(|chunk| std::mem::take(&mut chunk.transactions)).collect();
+    chunks.into_iter().zip(setup.spill_pieces_if_over_share(all)).collect()
 }
 
 /// The pieces for one shard's ranges, from chunks that each have one for every range.

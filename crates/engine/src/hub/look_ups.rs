@@ -197,6 +197,7 @@ impl LookUps for LookedUp {
             let edge = self.covered.end_from(start).min(end);
             (start..edge, edge..end)
         };
+        let known = if planted!("a-scan-trusts-rows-beyond-its-page") { start..end } else { known };
         let rows = self.paged.range::<[u8], _>((Included(known.start), Excluded(known.end)));
         let rows = rows.map(|(key, row)| (&key[..], &row[..]));
         let found: Vec<_> = match is_descending {

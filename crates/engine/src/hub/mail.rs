@@ -19,7 +19,7 @@ pub(super) type Pieces = Vec<Bytes>;
 #[derive(Default)]
 pub(super) struct Mail {
     /// What this shard has sent to itself, and has yet to use.
-    own: BTreeMap<Name, Pieces>,
+    own: BTreeMap<Name, Vec<Spillable>>,
     /// The epochs in which something may be able to go on.
     pub news: BTreeSet<Epoch>,
 }
@@ -44,6 +44,11 @@ impl Mail {
             return shard.send(shard.context.setup.payload(name, body));
         }
         Mail::compare(name, &pieces, shard)?;
+        let pieces = match name.step {
+            // This is held until every lane's has come.
+            Step::Work => shard.context.setup.spill_pieces_if_over_share(pieces),
+            _ => pieces.into_iter().map(Spillable::from).collect(),
+        };
         self.own.insert(name, pieces);
         self.news.insert(name.epoch);
         Ok(())
@@ -80,7 +85,10 @@ impl Mail {
         let Some(bodies) = shard.exchange.collect(remote) else { return Ok(None) };
         let mut bodies = bodies.into_iter();
         let all = names.iter().map(|(name, is_own)| match is_own {
-            true => Ok(self.own.remove(name).expect("it was there just now")),
+            true => {
+                let pieces = self.own.remove(name).expect("it was there just now");
+                Ok(pieces.into_iter().map(Spillable::into_memory).collect())
+            }
             false => split(bodies.next().expect("each remote name has a body")),
         });
         let all = all.collect::<Result<_, _>>()?;

@@ -1,4 +1,4 @@
-//! Scheduling without a planner: an event that shares no row runs in its lane, and the others on the hub.
+//! Scheduling: an event that shares no row runs in its lane, and the others on the hub.
 //!
 //! ```text
 //! lane --Keys--> owner --Loan--> lane --Work----> hub --HubOutcomes--> lane
@@ -246,6 +246,7 @@ impl Roles {
         shard.learn_of(epoch, facts.boundary, (facts.time, facts.calendar));
         let trace = shard.context.trace(epoch);
         trace.lent_epochs = lent_epochs.into();
+        trace.has_undeclared = facts.has_undeclared;
         trace.all_events = facts.transactions as u32;
         if facts.transactions > 0 && shard.context.shard() == shard.context.layout().hub() {
             self.host.handle_facts(facts, busy_lanes, &mut self.mail, shard);

@@ -306,11 +306,13 @@ impl Runner {
                 rows.begin_event();
                 let outcome = search::find(Scan::clone(scan), &frame.view(rows))?;
                 // Once reads are deferred, none is worth a round.
-                if rows.has_missed() && most_bytes == usize::MAX {
+                let has_missed =
+                    rows.has_missed() && !planted!("a-search-leaves-out-the-rows-that-it-missed");
+                if has_missed && most_bytes == usize::MAX {
                     read.may_miss = false;
                     return Ok(Progress::Missed);
                 }
-                let is_answered = outcome.len() <= most_bytes && !rows.has_missed();
+                let is_answered = outcome.len() <= most_bytes && !has_missed;
                 out.put_bytes(if is_answered { &outcome } else { &[] });
                 self.read_bytes += outcome.len();
             }

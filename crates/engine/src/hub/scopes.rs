@@ -68,7 +68,7 @@ impl ScopeMarks {
                 children.extend(schema.parent_of(key).map(|parent| (cell, parent)));
             }
         }
-        if children.is_empty() {
+        if children.is_empty() || planted!("a-named-key-is-a-phantom") {
             return;
         }
         // Each parent that this epoch uses or an earlier one may write, with whether any may write it.

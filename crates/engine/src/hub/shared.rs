@@ -90,7 +90,11 @@ pub(super) fn begin(
     } else {
         let bytes: usize = work.iter().map(|(_, piece)| piece.len()).sum();
         let is_large = bytes / USUAL_BYTES_PER_KEY >= setup.settings.rows_per_job;
-        let may_part = is_large && !facts.may_have_scopes() && turnstile.is_early(ticket);
+        // A part could come to a held event that lies beyond the end of the slice. The replay would then
+        // not give the answers that a run without parts gave before it hung.
+        let holds_any = || guard.held_calls().iter().any(|call| call.epoch == facts.epoch);
+        let may_part =
+            is_large && !facts.may_have_scopes() && turnstile.is_early(ticket) && !holds_any();
         Slice::load((setup, &spares), (facts, may_part), work, &supplies)?
     };
     if turnstile.is_early(ticket) {
@@ -155,7 +159,8 @@ impl Run {
     ) -> Result<Product, Unfinished> {
         let produced_bytes: usize = runners.iter().map(Runner::produced_bytes).sum();
         self.slice.runners = runners;
-        if produced_bytes > self.room_bytes(setup) {
+        if produced_bytes > self.room_bytes(setup) && !planted!("rows-leave-before-the-last-event")
+        {
             return self.begin_again(setup, guard);
         }
         Ok(self.end_turn(setup))
@@ -177,6 +182,9 @@ impl Run {
 
     /// What a slice may produce. Small rows and outcomes take no more than their keys do anyway.
     fn room_bytes(&self, Setup { layout, .. }: &Setup) -> usize {
+        if planted!("outcomes-never-end-a-slice") {
+            return usize::MAX;
+        }
         layout.limits.slice_bytes.max(2 * layout.limits.small_row_bytes * self.slice.keys())
     }
 
@@ -249,10 +257,15 @@ impl Run {
             outcomes = self.slice.outcomes(&self.work.lanes, setup);
             returns = self.slice.returns(setup);
             let mut runner = Runner::for_hub(setup, self.facts, &self.spares);
-            runner.read_bytes = self.slice.runners[0].read_bytes;
+            if !(planted!("the-hub-forgets-its-reads") && setup.node.replica > 0) {
+                runner.read_bytes = self.slice.runners[0].read_bytes;
+            }
             let next = first + ran..self.work.len().min(first + 3 * ran + 8);
             (self.slice, self.asked_bytes) = (Slice::cut(setup, runner, &mut self.work, next)?, 0);
-            (self.looked_up, progress) = (LookedUp::new(setup), Progress::Done);
+            if !planted!("a-page-outlives-its-slice") {
+                self.looked_up = LookedUp::new(setup);
+            }
+            progress = Progress::Done;
         }
         match progress {
             Progress::Missed => self.looked_up.ask(&mut returns, setup),
@@ -265,7 +278,9 @@ impl Run {
     /// Up to which of the slice's transactions it can run now. `None` if not even the next.
     fn runnable(&mut self, setup: &Setup) -> Result<Option<usize>, Malformed> {
         let (slice, next) = (&self.slice, self.slice.runners[0].ran());
-        let lacks_rows = |&it: &usize| slice.slots_of(it).iter().any(|&it| slice.is_missing(it));
+        let most = if planted!("a-withheld-row-is-absent") { 2 } else { usize::MAX };
+        let lacks_rows =
+            |&it: &usize| slice.slots_of(it).iter().take(most).any(|&it| slice.is_missing(it));
         let all = next..if slice.missing_count > 0 { slice.runners[0].len() } else { next };
         let until = all.into_iter().find(lacks_rows).unwrap_or(slice.runners[0].len());
         if until > next || next == slice.runners[0].len() {
@@ -286,9 +301,10 @@ impl Run {
         match opened {
             // Earlier transactions may yet shrink the rows of a later one.
             Opened::Event(..) => {
-                transaction == runner.ran()
-                    && slots.iter().map(bytes).sum::<usize>()
-                        > setup.layout.limits.transaction_bytes
+                let own = slots.iter().map(bytes).sum();
+                let size =
+                    if planted!("a-size-depends-on-neighbours") { runner.lent_bytes } else { own };
+                transaction == runner.ran() && size > setup.layout.limits.transaction_bytes
             }
             _ => slots.len() > 1 && runner.defers_reads(),
         }

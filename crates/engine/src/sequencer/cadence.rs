@@ -31,7 +31,7 @@ impl Cadence {
         blend(&mut self.round_trip, round_trip.map(|time| time / lent));
         // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.
         let jobs = between(trace.logged, trace.declared).unwrap_or_default();
-        let ordering = between(trace.begun, trace.planned).map(|time| time.saturating_sub(jobs));
+        let ordering = between(trace.begun, trace.gathered).map(|time| time.saturating_sub(jobs));
         blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
     }
 

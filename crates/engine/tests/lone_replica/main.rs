@@ -1,8 +1,8 @@
 //! How far a replica gets while its guard holds calls back. A verdict on a poison event needs a
 //! replay to get as far as the first run did, and no event to run under another's name.
 
+mod ahead;
 mod bursts;
-mod planning;
 mod producers;
 mod put_off;
 mod records;
@@ -22,8 +22,8 @@ use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
-    Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
-    Setup, Trace,
+    Call, CallId, CallKind, Finished, Guard, Input, Job, LogCommand, Output, Replica, RestoredKeys,
+    Ruling, Setup, Trace,
 };
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
@@ -86,6 +86,12 @@ impl Guard for Holding {
         if self.held.contains(&event) { Ruling::Hold } else { Ruling::Run }
     }
 
+    fn held_calls(&self) -> Vec<CallId> {
+        let call =
+            |&(epoch, position)| CallId { epoch: Epoch(epoch), position, kind: CallKind::Apply };
+        self.held.iter().map(call).collect()
+    }
+
     fn leave(&self) -> bool {
         true
     }
@@ -102,12 +108,12 @@ struct Bench {
     /// Those records, each with its offset.
     records: Vec<(LaneId, i64, Bytes)>,
     now: Duration,
-    /// Whether the planner's work is kept in `plans`, and not given back.
-    delays_plans: bool,
-    plans: Vec<Finished>,
-    /// Likewise what executors have applied. Their loading is counted.
-    applied: Option<Vec<Finished>>,
-    loads: usize,
+    /// The stage whose finished jobs are kept in `delayed`, and not given back.
+    delays: Option<&'static str>,
+    delayed: Vec<Finished>,
+    /// Whether the hub's next job is kept in `turn`, and not run. Later epochs then come early for their turns.
+    delays_turn: bool,
+    turn: Option<Job>,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
@@ -146,10 +152,10 @@ impl Bench {
             logged: 0,
             records: Vec::new(),
             now: Duration::ZERO,
-            delays_plans: false,
-            plans: Vec::new(),
-            applied: None,
-            loads: 0,
+            delays: None,
+            delayed: Vec::new(),
+            delays_turn: false,
+            turn: None,
             receipts: Vec::new(),
             logs_old_batches: false,
             batch_version: None,
@@ -194,6 +200,12 @@ impl Bench {
         Input::Log { lane, records: vec![(self.logged, record)], at_end: true }
     }
 
+    /// Runs the hub's job that was kept, and all that follows.
+    fn take_turn(&mut self) {
+        let finished = self.turn.take().and_then(|job| job.run_guarded(&self.guard));
+        finished.into_iter().for_each(|it| self.give(Input::Finished(it)));
+    }
+
     /// Runs all that follows from an input, one job after another.
     fn give(&mut self, input: Input) {
         let mut inputs = VecDeque::from([input]);
@@ -204,20 +216,12 @@ impl Bench {
                     Output::FindTimers(search) => {
                         inputs.extend(search.run(|_, _| Ok::<_, ()>(())).map(Input::TimersFound))
                     }
+                    Output::Job(job) if self.delays_turn && job.rank() == 0 => {
+                        (self.delays_turn, self.turn) = (false, Some(job));
+                    }
                     Output::Job(job) => match job.run_guarded(&self.guard) {
-                        Some(it) if self.delays_plans && it.stage() == "plan" => {
-                            self.plans.push(it)
-                        }
-                        Some(it)
-                            if matches!(it.stage(), "apply" | "execute")
-                                && self.applied.is_some() =>
-                        {
-                            self.applied.get_or_insert_default().push(it)
-                        }
-                        finished => {
-                            self.loads += finished.iter().filter(|it| it.stage() == "load").count();
-                            inputs.extend(finished.map(Input::Finished));
-                        }
+                        Some(it) if self.delays == Some(it.stage()) => self.delayed.push(it),
+                        finished => inputs.extend(finished.map(Input::Finished)),
                     },
                     Output::Fetch(fetch) => {
                         let mut fetched = fetch.answer();
@@ -290,8 +294,8 @@ fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_rea
 }
 
 #[test]
-fn a_held_event_keeps_no_other_executor_from_coming_to_its_own() {
-    // No two events share a row, and each of four executors gets a quarter of them.
+fn a_held_event_keeps_no_other_chunk_from_coming_to_its_own() {
+    // No two events share a row, and each of four chunks has a quarter of them.
     let event = |key: u32| json!({"writes": key});
     let held = [(1, 50), (1, 101), (1, 195)];
     let mut bench = Bench::new(1, &held, |setup| setup.layout.limits.chunk_events = 50);
@@ -305,31 +309,40 @@ fn a_held_event_keeps_no_other_executor_from_coming_to_its_own() {
 fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last() {
     for (boundary, runs) in [(Boundary::None, true), (Boundary::Configuration, false)] {
         let mut bench = Bench::new(1, &[], |_| {});
-        bench.delays_plans = true;
+        bench.delays = Some("declare");
         bench.order(0, boundary, &[]);
         bench.order(0, Boundary::None, &[json!({})]);
-        // The later plan comes first. A shard without lane 0 learns of the end only from the other.
-        while let Some(plan) = bench.plans.pop() {
+        // The later batch is declared first. A shard without lane 0 learns of the end only from its keys.
+        while let Some(declared) = bench.delayed.pop() {
             assert_eq!(bench.guard.reached.borrow().len(), 0);
-            bench.give(Input::Finished(plan));
+            bench.give(Input::Finished(declared));
         }
         assert_eq!(bench.guard.reached.borrow().contains(&(2, 0)), runs);
     }
 }
 
 #[test]
-fn applying_ahead_gets_as_far_before_a_held_event_as_the_run_loop() {
-    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
-    // The first slice ends between lane 0's events and the held one.
-    for end in [600, 210] {
-        for held in [(1, 1_000_100), (1, 1_000_101)] {
-            let mut bench = Bench::new(2, &[held], |setup| {
-                (setup.layout.limits.chunk_events, setup.layout.limits.slice_bytes) = (20, 2_700);
-            });
-            bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
-            bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
-            let released = [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(0))];
-            assert_eq!(bench.replica.report().released, released, "{end}, {held:?}");
+fn a_run_that_is_early_enough_for_parts_gets_as_far_before_a_held_event_as_any_other() {
+    // The events are four groups, and the first slice ends between lane 0's events and the held one.
+    let event = |key: u32| json!({"writes": key % 4});
+    let run = |held: &[(u64, u64)], end, is_early| {
+        let mut bench = Bench::new(2, held, |setup| {
+            (setup.layout.limits.slice_bytes, setup.layout.limits.small_row_bytes) = (2_700, 0);
+            setup.settings.rows_per_job = 0;
+        });
+        bench.delays_turn = is_early;
+        (0..2).for_each(|lane| bench.order(lane, Boundary::None, &[json!({"writes": 9})]));
+        bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
+        bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
+        bench.take_turn();
+        bench
+    };
+    for (end, is_early) in [(600, false), (600, true), (210, false), (210, true)] {
+        assert_eq!(run(&[], end, is_early).done[1].parts > 1, is_early);
+        for held in [(2, 1_000_100), (2, 1_000_101)] {
+            let released = run(&[held], end, is_early).replica.report().released;
+            let expected = [(LaneId(0), Epoch(2)), (LaneId(1), Epoch(1))];
+            assert_eq!(released, expected, "{end}, {held:?}, {is_early}");
         }
     }
 }

@@ -65,12 +65,12 @@ impl Event for Step {
     }
 }
 
-fn instalments_seen(reader: &str, logs_old_batches: bool) -> Vec<u32> {
+fn instalments_seen(reader: &str, replicas: u8, logs_old_batches: bool) -> Vec<u32> {
     let mut bench = Bench::new(1, &[], |setup| {
         let builder = Application::builder("loans", 1).table(PLANS).table(REQUESTS).table(LOANS);
         let builder = builder.table(FORECASTS).index(BY_AMOUNT).stream::<Step>("steps", 1);
         setup.application = Arc::new(builder.build().unwrap());
-        setup.layout = Layout::new(&setup.application, 1, 1, 1);
+        setup.layout = Layout::new(&setup.application, 1, replicas, 1);
     });
     bench.logs_old_batches = logs_old_batches;
     bench.order(0, Boundary::None, &[1, 2].map(|plan| json!({"offer": plan})));
@@ -81,9 +81,12 @@ fn instalments_seen(reader: &str, logs_old_batches: bool) -> Vec<u32> {
 }
 
 #[test]
-fn only_a_replay_of_an_older_batch_shows_impossible_rows_to_a_handler_without_a_scope() {
-    for reader in ["inspect", "forecast"] {
-        assert_eq!(instalments_seen(reader, false), [101, 102], "{reader}");
-        assert_eq!(instalments_seen(reader, true), [0, 101, 102], "{reader}");
+fn no_scout_shows_impossible_rows_to_a_handler_without_a_scope() {
+    // A lone node looks rows up where they are, and one with a sibling takes rounds.
+    for (replicas, logs_old_batches) in [(1, false), (1, true), (2, false), (2, true)] {
+        for reader in ["inspect", "forecast"] {
+            let seen = instalments_seen(reader, replicas, logs_old_batches);
+            assert_eq!(seen, [101, 102], "{reader}, {replicas}, {logs_old_batches}");
+        }
     }
 }

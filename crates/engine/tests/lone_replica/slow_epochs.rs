@@ -35,7 +35,7 @@ fn outcomes_from(first: u32) -> Vec<PostOutcome> {
             while let Some(output) = bench.replica.poll(now) {
                 match output {
                     Output::Job(job) => match job.run_guarded(&bench.guard) {
-                        Some(it) if matches!(it.stage(), "apply" | "execute") => {
+                        Some(it) if it.stage() == "lane" => {
                             running.push_back(it);
                         }
                         finished => inputs.extend(finished.map(Input::Finished)),

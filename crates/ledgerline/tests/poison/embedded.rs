@@ -76,24 +76,24 @@ pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
     assert_eq!(site.exported_rows(), ["1,6"]);
 }
 
-/// A ledger whose one large epoch has a hanging event at each end, and so in two executors.
+/// A ledger whose one large epoch has a hanging event at each end, and so in two chunks.
 fn with_two_hangs(memory_mib: &'static str) -> Site {
     let mut site = Site::new();
     tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
     site.memory_mib = memory_mib;
     site.restart();
     // Each batch may be twice as large as the one before.
-    (2..=5).for_each(|count| assert_eq!(site.bump(), count));
+    (2..=7).for_each(|count| assert_eq!(site.bump(), count));
     let event = |key| match key {
-        0 | 1999 => json!({"key": key, "at": "apply", "how": "loop"}).to_string(),
+        0 | 3999 => json!({"key": key, "at": "apply", "how": "loop"}).to_string(),
         _ => json!({"key": key}).to_string(),
     };
-    site.post(&Vec::from_iter((0..2000).map(event)).join("\n"));
+    site.post(&Vec::from_iter((0..4000).map(event)).join("\n"));
     site
 }
 
-pub fn hangs_in_two_executors_that_take_turns_are_named_and_rejected_in_turn() {
-    // With so little memory, a node runs one executor at a time. A hung one must give up its turn.
+pub fn hangs_in_two_chunks_on_a_small_node_are_named_and_rejected_in_turn() {
+    // With so little memory, a node runs few jobs at a time. A hung one must give up its thread.
     let site = with_two_hangs("512");
     let first = site.suspect();
     assert_holds(&site.reject(&first).unwrap(), "did not return");
@@ -104,9 +104,9 @@ pub fn hangs_in_two_executors_that_take_turns_are_named_and_rejected_in_turn() {
     let (epoch, _) = first.split_once(':').unwrap();
     let mut names = [first.clone(), second];
     names.sort();
-    assert_eq!(names, [format!("{epoch}:0"), format!("{epoch}:1999")]);
-    assert_eq!((site.bump(), site.alert()), (7, None));
-    assert_eq!(site.exported_rows().len(), 1998);
+    assert_eq!(names, [format!("{epoch}:0"), format!("{epoch}:3999")]);
+    assert_eq!((site.bump(), site.alert()), (9, None));
+    assert_eq!(site.exported_rows().len(), 3998);
 }
 
 pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order() {
@@ -114,14 +114,14 @@ pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_orde
     // On one thread, the last event would never be reached.
     let suspect = site.suspect();
     let (epoch, _) = suspect.split_once(':').unwrap();
-    for name in [format!("{epoch}:1999"), format!("{epoch}:0")] {
+    for name in [format!("{epoch}:3999"), format!("{epoch}:0")] {
         let is_named =
             || site.run(&["status"]).ok()?.contains(&format!("event {name} ")).then_some(());
         eventually("the event is named", is_named);
         assert_holds(&site.reject(&name).unwrap(), "did not return");
     }
-    assert_eq!((site.bump(), site.alert()), (7, None));
-    assert_eq!(site.exported_rows().len(), 1998);
+    assert_eq!((site.bump(), site.alert()), (9, None));
+    assert_eq!(site.exported_rows().len(), 3998);
 }
 
 pub fn two_hangs_in_one_large_group_are_named_and_rejected_in_turn() {

@@ -40,7 +40,7 @@ fn main() -> ExitCode {
         embedded::a_hang_at_any_stage_is_named_and_rejected_without_a_restart,
         embedded::a_hang_on_rows_that_were_looked_up_is_tried_on_those_rows,
         embedded::crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn,
-        embedded::hangs_in_two_executors_that_take_turns_are_named_and_rejected_in_turn,
+        embedded::hangs_in_two_chunks_on_a_small_node_are_named_and_rejected_in_turn,
         embedded::hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order,
         embedded::two_hangs_in_one_large_group_are_named_and_rejected_in_turn,
         embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,

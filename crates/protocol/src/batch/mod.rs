@@ -28,8 +28,6 @@ use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 9;
-/// It has the same bytes as the version before, and names [`Planning::Second`].
-const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
 const LAST_VERSION_OF_OLDER_RECORDS: u8 = 6;
@@ -72,17 +70,6 @@ impl Header {
     }
 }
 
-/// The rules by which an epoch is planned. They decide which large reads wait for a later epoch, and
-/// receipts hash that. So a replay uses the rules that lane 0's batch names, and not its own release's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Planning {
-    /// No row is forwarded through relays, or if any table expires. A large group leaves executors idle.
-    First,
-    /// What new batches name.
-    #[default]
-    Second,
-}
-
 /// A batch's events come first, run by run, and then its reads.
 #[derive(Default)]
 pub struct Batch {
@@ -90,15 +77,13 @@ pub struct Batch {
     pub header: Header,
     /// Its checksum, which the next batch must name.
     pub digest: u64,
-    /// The rules that its format names.
-    pub planning: Planning,
     /// The size of its record.
     pub bytes: usize,
     /// Whether its format names [this older rule](ledgerline_api::erased::Declaration::digests_rejections).
     pub digests_rejections: bool,
     /// Whether its format names the older rules for records, so that a replay publishes what the first
     /// run did. By those, an update may change no column, a schema leaves members out unnoticed, and
-    /// executors get every event decoded.
+    /// every event travels decoded.
     pub has_older_records: bool,
     /// Whether its format names the receipt that sums its outcomes, and results that may be compact.
     /// An older batch's receipt chains the results' JSON.
@@ -173,9 +158,6 @@ impl Batch {
             time: LedgerTime(reader.number()?),
         };
         let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
-        if version < FIRST_VERSION_OF_SECOND_PLANNING {
-            batch.planning = Planning::First;
-        }
         batch.rules = match version {
             ..=LAST_VERSION_OF_FIRST_RULES => Rules::First,
             VERSION_OF_SECOND_RULES => Rules::Second,

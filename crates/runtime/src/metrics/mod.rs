@@ -102,9 +102,9 @@ impl Metrics {
             later_slices: Counter::<u64>::default(),
                 "Times that this shard lent rows again within an epoch, which was too large for one slice";
             look_up_rounds: Counter::<u64>::default(),
-                "Times that this shard lent rows that events had looked up, while their executors waited";
+                "Times that the hub waited for rows that events had looked up, or that were too large to send ahead";
             unplanned_epochs: Counter::<u64>::default(),
-                "Epochs that declared too many keys to be planned, and ran on one executor";
+                "Epochs that declared too many keys, so that the hub ran them slice by slice";
             epoch_events: sizes(), "Events in an epoch, over all lanes";
             largest_group_events: sizes(), "Events in an epoch's largest group";
             epoch_seconds: durations(), "Time from an epoch's first stage here to its last";
@@ -118,7 +118,7 @@ impl Metrics {
     pub(crate) fn record_epoch(&self, trace: &Trace) {
         self.later_slices.inc_by(trace.later_slices.into());
         self.look_up_rounds.inc_by(trace.rounds.into());
-        self.unplanned_epochs.inc_by(trace.unplanned.into());
+        self.unplanned_epochs.inc_by(trace.has_undeclared.into());
         self.epoch_events.observe(trace.all_events.into());
         self.largest_group_events.observe(trace.largest_group.into());
         let passage = Passage::of(trace);

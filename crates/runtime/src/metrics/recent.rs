@@ -23,9 +23,9 @@ pub(crate) struct Passage {
 impl Passage {
     /// Stages may overlap. Counting only time beyond the earlier ones makes them add up.
     pub fn of(trace: &Trace) -> Passage {
-        let Trace { logged, declared, planned, fetched, lent, returned, answered, .. } = *trace;
+        let Trace { logged, declared, gathered, fetched, lent, returned, answered, .. } = *trace;
         let mut latest = trace.begun;
-        let stages = [logged, declared, planned, fetched, lent, returned, answered].map(|time| {
+        let stages = [logged, declared, gathered, fetched, lent, returned, answered].map(|time| {
             let took = time?.saturating_sub(latest?);
             latest = latest.max(time);
             Some(took)

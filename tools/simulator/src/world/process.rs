@@ -344,9 +344,8 @@ impl World<'_> {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
                 (0..trace.rounds).for_each(|_| self.coverage.note("rounds"));
                 for (is_so, what) in [
-                    (trace.executors > 1, "rounds beside other executors"),
                     (trace.later_slices > 0, "rounds in sliced epochs"),
-                    (trace.unplanned, "rounds in unplanned epochs"),
+                    (trace.has_undeclared, "rounds in epochs with undeclared events"),
                 ] {
                     if is_so && trace.rounds > 0 {
                         self.coverage.note(what);
@@ -355,17 +354,17 @@ impl World<'_> {
                 if (1..trace.all_events).contains(&trace.largest_group) {
                     self.coverage.note("epochs with events both in their lanes and on the hub");
                 }
-                if trace.executors > 1 {
-                    self.coverage.note("executors side by side");
+                if trace.parts > 1 {
+                    self.coverage.note("parts side by side");
                 }
-                if trace.executors > 1 && trace.later_slices > 0 {
-                    self.coverage.note("executors side by side in slices");
+                if trace.parts > 1 && trace.later_slices > 0 {
+                    self.coverage.note("parts side by side in slices");
                 }
                 if self.process(id).filter.has_ruled_out() {
                     self.coverage.note("keys ruled out");
                 }
-                if trace.unplanned {
-                    self.coverage.note("epochs without a plan");
+                if trace.has_undeclared {
+                    self.coverage.note("epochs with undeclared events");
                 }
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
                 self.history.times.note_calendar(trace.epoch, trace.calendar, self.now)?;

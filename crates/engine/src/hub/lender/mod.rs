@@ -145,7 +145,7 @@ impl Lender {
             // Storing goes with what frees the window, and these two only copy.
             Task::TakeEarly => cells(self.returned) / 4,
             Task::Supply => cells(self.supplied) / 4,
-            Task::Scan => 64 * self.scans[&self.settled.next()].len(),
+            Task::Scan => 64 * self.scans.values().next().map_or(0, Vec::len),
             Task::Answer => self.answering.as_ref().map_or(0, |answer| answer.keys.len()),
             Task::TakeLate => {
                 let (piece, _) = &self.late[&self.settled.next()];
@@ -170,7 +170,9 @@ impl Lender {
             && self.has_room_to_lend()
         {
             Some(Task::Lend)
-        } else if oldest <= self.marked && self.scans.contains_key(&oldest) {
+        } else if self.scans.keys().next().is_some_and(|&epoch| {
+            epoch <= self.marked.min(oldest.plus(planted!("a-scan-overtakes-a-return").into()))
+        }) {
             Some(Task::Scan)
         } else if self.answering.as_ref().is_some_and(Answer::can_go_on) {
             Some(Task::Answer)
@@ -224,7 +226,10 @@ impl Lender {
     }
 
     fn mark(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
-        let (facts, pieces) = self.unmarked.pop_front().expect("an epoch waits to be marked");
+        let (mut facts, pieces) = self.unmarked.pop_front().expect("an epoch waits to be marked");
+        if planted!("a-returned-row-is-not-shared") {
+            facts.lent_after = facts.lent_after.max(self.settled);
+        }
         self.marks.mark(facts, &pieces)?;
         self.marked = facts.epoch;
         let most_bytes = self.loan_bytes(self.marks.of(facts.epoch));
@@ -295,8 +300,8 @@ impl Lender {
 
     /// An epoch's scans come before all its transactions in the serial order.
     fn scan(&mut self, rows: &mut RangeRows) {
-        let Facts { epoch, time, .. } = self.marks.of(self.settled.next()).facts;
-        let scans = self.scans.remove(&epoch).expect("the oldest epoch has scans");
+        let (epoch, scans) = self.scans.pop_first().expect("the oldest epoch has scans");
+        let time = self.marks.of(epoch).facts.time;
         let numbers = Vec::from_iter(scans.iter().map(|&(number, _)| number));
         let pages = rows.scan((epoch, time), Asker::Client, scans);
         for (number, page) in numbers.into_iter().zip(pages) {

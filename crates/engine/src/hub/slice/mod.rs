@@ -155,6 +155,7 @@ impl Slice {
     fn row_of(&self, range: usize, cell: Cell) -> Result<Row<'_>, Malformed> {
         let Homes::Cells(cells, places) = &self.homes else { return Err(NO_SUCH_CELL) };
         let (part, slot) = places[cells.get(range, cell)?].split();
+        let part = if planted!("a-neighbours-row-is-carried") { 0 } else { part };
         Ok(self.runners.get(part).ok_or(NO_SUCH_CELL)?.frame().row(slot))
     }
 

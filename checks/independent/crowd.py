@@ -18,7 +18,7 @@ from workload import CROWD_START
 
 BURST_EVENTS = 20_000
 BURST_EVERY_S = 20
-# A bound of the histograms. An epoch gets one executor for every 1,500 events.
+# A bound of the histograms.
 LARGE_EVENTS = 4096
 LEAST_MEMORY_MIB = 64
 
@@ -72,8 +72,7 @@ class Coverage:
 
     def __init__(self, clients):
         self.cluster, self.stop = clients.cluster, clients.stop
-        self.moves, self.states, self.large_epochs, self.helpers_ns = Counter(), {}, {}, {}
-        self.ahead = {}
+        self.moves, self.states, self.large_epochs = Counter(), {}, {}
 
     def run(self):
         while not self.stop.wait(0.5):
@@ -94,21 +93,13 @@ class Coverage:
             if buckets := re.findall(rf'ledgerline_{name}_bucket{{.*le="(.*?)".*}} (\d+)', metrics):
                 small = max(int(count) for bound, count in buckets if float(bound) <= LARGE_EVENTS)
                 self.large_epochs[name, node["pid"]] = int(buckets[-1][1]) - small
-        if found := re.search(r"^ledgerline_epochs_forwarded_ahead_total\S* (\d+)", metrics, re.MULTILINE):
-            self.ahead[node["name"], node["pid"]] = int(found[1])
-        for task in Path(f"/proc/{node['pid']}/task").iterdir():
-            if (task / "comm").read_text() == "owner\n":
-                self.helpers_ns[task] = int((task / "schedstat").read_text().split()[0])
 
     def show(self):
         for (table, before, after), times in sorted(self.moves.items()):
             print(f"{table}: {before} -> {after}, {times} times")
         for name in ("epoch_events", "largest_group_events"):
             count = sum(count for (metric, _), count in self.large_epochs.items() if metric == name)
-            print(f"{name} was over {LARGE_EVENTS} {count} times, over all nodes")
-        ahead = sum((Counter({name: count}) for (name, _), count in self.ahead.items()), Counter())
-        print("epochs forwarded ahead:", dict(sorted(ahead.items())))
-        print(f"the owners' helper threads ran for {sum(self.helpers_ns.values()) / 1e6:.0f} ms", flush=True)
+            print(f"{name} was over {LARGE_EVENTS} {count} times, over all nodes", flush=True)
 
 
 def deal_cores(cluster):

@@ -61,7 +61,7 @@ class Server:
 
 
 def burst(random, crowd):
-    """Enough transfers for several executors. Some ids come twice, and a narrow burst has long chains of dependent events."""
+    """Enough transfers for several chunks. Some ids come twice, and a narrow burst has long chains of dependent events."""
     width, name = min(crowd, random.choice((25_000, crowd))), random.randbytes(4).hex()
     event = lambda line: {"id": f"{name}:{line % (BURST_EVENTS - 200)}", "time": 0, "amount": random.randint(1, 700), "currency": "USD"}
     wallets = lambda: {end: CROWD_START + random.randrange(width) for end in ("from", "to")}

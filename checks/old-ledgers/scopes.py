@@ -21,7 +21,7 @@ from ledgers import TUNING, Cluster, Json, Ledger, make_archives, tables
 
 CENTURY_MS = 100 * 365 * 24 * 3600 * 1000
 BATCHES, BATCHES_AT_ONCE, SCRIPTS = 12, 4, 150
-# Each of these reads has 800 KB, and an executor answers 8 MiB in an epoch.
+# Each of these reads has 800 KB, and the releases that made the archives answered 8 MiB a thread in an epoch.
 WIDE_PARENT, WIDE_ROWS, WIDE_BYTES, READS_AT_ONCE = 100, 1000, 800, 24
 ECHO_PARTITIONS = 3
 

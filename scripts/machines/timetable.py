@@ -21,7 +21,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-STAGES = ["logged", "declared", "planned", "fetched", "lent", "borrowed", "returned", "answered"]
+STAGES = ["logged", "declared", "gathered", "fetched", "lent", "borrowed", "returned", "answered"]
 UNITS_MS = {"s": 1e3, "ms": 1.0, "µs": 1e-3, "ns": 1e-6}
 DURATION = r"([0-9.]+)(s|ms|µs|ns)"
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]

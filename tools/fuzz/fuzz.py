@@ -26,8 +26,7 @@ CHOICES = {
     "shards": [0, 0, 1, 1, 2, 2, 3, 4, 5],
     "replicas": [1, 2, 2],
     "lanes": [1, 2, 3, 8],
-    "events_per_executor": [1500, 1500, 300, 40],
-    "relay_above_shards": [48, 48, 48, 2],
+    "lent_epochs": [10, 10, 3, 1],
     "expiry_ms": [0, 0, 0, 40, 2500],
     "tables": [8, 8, 8, 40, 256],
     "versions": [1, 2],
@@ -87,7 +86,7 @@ class Faults:
         ledger, pick = self.ledger, self.pick
         if not ledger.is_cluster or self.done["resize"] >= 2:
             return False
-        self.plan.lanes, self.plan.events_per_executor = pick(CHOICES["lanes"]), pick([1500, 300, 40])
+        self.plan.lanes, self.plan.lent_epochs = pick(CHOICES["lanes"]), pick([10, 3, 1])
         count, old = pick([1, 2, 3, 4, 5]), list(ledger.nodes)
         shards = [*range(count)] * pick([1, 2] if count < 5 else [1])
         new = [next(ledger.new_names) for _ in shards[len(old) :]]
@@ -163,7 +162,7 @@ def read_logs(folder):
             epoch, time_ms = found.groups()
             if times.setdefault(epoch, time_ms) != time_ms:
                 raise Failure(f"epoch {epoch} has two times")
-            paths = [path for path in ("forwards_rows", "forwarded_ahead", "unplanned") if f"{path}: true" in line]
+            paths = ["undeclared"] * ("has_undeclared: true" in line) + ["parts"] * (" parts: 0" not in line)
             paths += ["rounds"] * ("rounds: 0" not in line)
             for path in paths + ["sliced"] * ("later_slices: 0" not in line):
                 epochs[path].add(epoch)

@@ -13,7 +13,7 @@ trap 'echo "The check failed with seed $seed. Its logs are in $scratch." >&2' ER
 # Two writers are a load that a busy machine can bear.
 run() {
   "${PYTHON:-/usr/bin/python3}" fuzz.py "$fuzz" "$scratch/$1" --seed "$seed" --writers 2 --tables 8 --lanes 2 \
-    --memory-mib 1024 --checkpoint-ms 1000 --events-per-executor 40 --expiry-ms 0 "${@:2}"
+    --memory-mib 1024 --checkpoint-ms 1000 --lent-epochs 3 --expiry-ms 0 "${@:2}"
 }
 
 run embedded --shards 0 --cores 4 --profiles thimLokq --faults kill export wipe pause kill

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{TableSchema, table_of};
 use ledgerline_protocol::receipt::Round;
@@ -92,17 +91,10 @@ impl Setup {
         if stays { bytes } else { self.spill.keep(bytes) }
     }
 
-    /// The same for a part that comes in pieces, each of which may be too small for a file of its own.
-    pub(crate) fn spill_pieces_if_over_share(&self, pieces: Vec<Bytes>) -> Vec<Spillable> {
-        if pieces.iter().map(Bytes::len).sum::<usize>() <= self.batch_share_bytes() {
-            return pieces.into_iter().map(Spillable::from).collect();
-        }
-        let (joined, mut end) = (self.spill.keep(pieces.concat()), 0);
-        let place_of = |piece: Bytes| {
-            end += piece.len();
-            joined.slice(end - piece.len()..end)
-        };
-        pieces.into_iter().map(place_of).collect()
+    /// The same for a part that comes in pieces.
+    pub(crate) fn spill_pieces_if_over_share(&self, pieces: &mut [Spillable]) {
+        let loose = pieces.iter_mut().filter(|piece| !piece.is_spilled());
+        self.spill.keep_together(loose.collect(), self.batch_share_bytes());
     }
 
     /// A payload of one batch, which is spilled likewise.

@@ -43,6 +43,21 @@ impl Spill {
         kept.into()
     }
 
+    /// Keeps pieces in one file if they take more than `room_bytes`, as each may be too small for its own.
+    pub(crate) fn keep_together(&self, pieces: Vec<&mut Spillable>, room_bytes: usize) {
+        let bytes = pieces.iter().map(|piece| piece.len()).sum();
+        if self.0.is_none() || bytes <= room_bytes {
+            return;
+        }
+        let mut joined = Vec::with_capacity(bytes);
+        pieces.iter().for_each(|piece| piece.read(|piece| joined.extend_from_slice(piece)));
+        let (joined, mut start) = (self.keep(joined), 0);
+        for piece in pieces {
+            *piece = joined.slice(start..start + piece.len());
+            start += piece.len();
+        }
+    }
+
     /// Whoever goes quickly through many kept bytes says so, piece by piece.
     pub fn note_reading(&self, bytes: usize) {
         self.0.iter().for_each(|store| store.note_reading(bytes));
@@ -69,7 +84,6 @@ impl<'a> ResultPile<'a> {
         self.push(Results { records: self.spill.keep(piece.records), ..piece });
     }
 
-    /// The loose pieces are spilled together, as each may be too small for a file of its own.
     pub fn push(&mut self, piece: Results) {
         if self.spill.0.is_some() && !piece.records.is_spilled() {
             self.loose.push(self.pieces.len());
@@ -79,15 +93,9 @@ impl<'a> ResultPile<'a> {
         if self.loose_bytes <= self.room_bytes {
             return;
         }
-        let mut joined = Vec::with_capacity(std::mem::take(&mut self.loose_bytes));
-        for &index in &self.loose {
-            self.pieces[index].records.read(|records| joined.extend_from_slice(records));
-        }
-        let (joined, mut start) = (self.spill.keep(joined), 0);
-        for index in self.loose.drain(..) {
-            let records = &mut self.pieces[index].records;
-            *records = joined.slice(start..start + records.len());
-            start += records.len();
-        }
+        let (loose, pieces) = (std::mem::take(&mut self.loose), self.pieces.iter_mut().enumerate());
+        let pieces = pieces.skip(loose[0]).filter(|(index, _)| loose.binary_search(index).is_ok());
+        self.spill.keep_together(pieces.map(|(_, piece)| &mut piece.records).collect(), 0);
+        self.loose_bytes = 0;
     }
 }

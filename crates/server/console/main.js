@@ -15,9 +15,9 @@ const GROUPS_POLL_MS = 3000;
 const STAGE_NAMES = {
   logged: "Write to the order log",
   declared: "Declare keys",
-  planned: "Plan the epoch",
+  planned: "Gather the keys",
   fetched: "Read rows",
-  lent: "Send rows to executors",
+  lent: "Lend the rows",
   returned: "Run transactions",
   answered: "Confirm results",
 };

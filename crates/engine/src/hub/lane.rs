@@ -87,6 +87,7 @@ impl Passage {
             declared.envelopes.append(&mut chunk.envelopes);
             declared.records.append(&mut chunk.records);
         }
+        setup.spill_pieces_if_over_share(&mut declared.envelopes);
         let mut scans = vec![Vec::new(); setup.layout.shards.into()];
         for (_, scan) in batch.scans() {
             scans[usize::from(setup.layout.owner_of(&scan.start).0)].push(scan);
@@ -200,6 +201,7 @@ impl Passage {
         Mail::compare(name(epoch, Step::OwnOutcomes, lane, lane), &own, shard)?;
         chunks.iter().for_each(|chunk| outcomes.body_of.extend_from_slice(&chunk.runner_of));
         chunks.into_iter().for_each(|chunk| add(&mut outcomes, 0, chunk.outcomes, false, shard));
+        shard.context.setup.spill_pieces_if_over_share(&mut outcomes.bodies[0]);
         self.stage = Stage::AtHub(outcomes, 0);
         self.await_hub(has_passed_any.then_some(0), mail, shard);
         Ok(())
@@ -216,8 +218,10 @@ impl Passage {
 
 /// Takes the chunks' transactions out. If those are over their batch's share, they wait on disk together.
 fn set_aside(mut chunks: Vec<Chunk>, setup: &Setup) -> Vec<(Chunk, Spillable)> {
-    let all = chunks.iter_mut().map(|chunk| std::mem::take(&mut chunk.transactions)).collect();
-    chunks.into_iter().zip(setup.spill_pieces_if_over_share(all)).collect()
+    let take = |chunk: &mut Chunk| std::mem::take(&mut chunk.transactions).into();
+    let mut all: Vec<Spillable> = chunks.iter_mut().map(take).collect();
+    setup.spill_pieces_if_over_share(&mut all);
+    chunks.into_iter().zip(all).collect()
 }
 
 /// The pieces for one shard's ranges, from chunks that each have one for every range.

@@ -44,11 +44,11 @@ impl Mail {
             return shard.send(shard.context.setup.payload(name, body));
         }
         Mail::compare(name, &pieces, shard)?;
-        let pieces = match name.step {
-            // This is held until every lane's has come.
-            Step::Work => shard.context.setup.spill_pieces_if_over_share(pieces),
-            _ => pieces.into_iter().map(Spillable::from).collect(),
-        };
+        let mut pieces = Vec::from_iter(pieces.into_iter().map(Spillable::from));
+        // This is held until every lane's has come.
+        if name.step == Step::Work {
+            shard.context.setup.spill_pieces_if_over_share(&mut pieces);
+        }
         self.own.insert(name, pieces);
         self.news.insert(name.epoch);
         Ok(())

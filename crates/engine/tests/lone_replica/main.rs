@@ -118,8 +118,6 @@ struct Bench {
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
     logs_old_batches: bool,
-    /// Otherwise, the version that its batches have in place of this release's.
-    batch_version: Option<u8>,
     /// Those of its next batch.
     time: LedgerTime,
     calendar: CalendarTime,
@@ -158,7 +156,6 @@ impl Bench {
             turn: None,
             receipts: Vec::new(),
             logs_old_batches: false,
-            batch_version: None,
             time: LedgerTime::START,
             calendar: CalendarTime(0),
             done: Vec::new(),
@@ -188,7 +185,7 @@ impl Bench {
         let sections = Sections { runs: &runs, calendar: self.calendar, ..Sections::default() };
         let (batch, digest) = Batch::encode(1, header, sections);
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
-        let version = self.logs_old_batches.then_some(4).or(self.batch_version);
+        let version = self.logs_old_batches.then_some(4);
         let old = version.map(|version| [b"LLB", &[version][..], &batch[4..]].concat().into());
         let input = self.log(LaneId(lane), old.unwrap_or(batch));
         self.give(input);

@@ -78,15 +78,11 @@ fn run_mailings(setup: &mut Setup, shards: u16) {
 fn the_many_small_results_of_the_largest_batch_are_spilled_and_so_are_its_events() {
     for event in [json!({"reads": 1}), json!("malformed")] {
         let files = Arc::default();
-        let mut bench = bench_with(&files, 1, |_| {});
-        bench.delays = Some("owner");
+        let mut bench = bench_with(&files, 2, |_| {});
         bench.order(0, Boundary::None, &vec![event; 200_000]);
-        assert!(files.bytes() > 4 * SHARE_BYTES, "its events wait for their rows in memory");
+        assert!(files.bytes() > 4 * SHARE_BYTES, "its events wait for the other lane in memory");
         assert!(bench.published.is_empty());
-        bench.delays = None;
-        std::mem::take(&mut bench.delayed)
-            .into_iter()
-            .for_each(|it| bench.give(Input::Finished(it)));
+        bench.order(1, Boundary::None, &[]);
         let (bytes, in_memory) = files.all_and_in_memory(bench.published.iter());
         assert!(bytes > 10 << 20 && in_memory <= SHARE_BYTES, "{in_memory} of {bytes} bytes");
         let results = bench.published.iter().flat_map(Results::iter);

@@ -55,7 +55,7 @@ WEIGHTS = {
 }
 
 # No clock matters to these, and each test takes every core.
-SIMULATIONS = {"simulator/simulation", "simulator/forgery", "cluster-simulator/real_nodes"}
+SIMULATIONS = {"simulator/simulation", "simulator/hub", "simulator/forgery", "cluster-simulator/real_nodes"}
 
 # The test targets of the fast check, beside every library's own tests. They start no Java, and end within seconds.
 QUICK_TARGETS = """

@@ -64,7 +64,7 @@ pub trait Codec<E>: Send + Sync + 'static {
         false
     }
 
-    /// Appends the form in which `event`, parsed from `value`, travels to its executor.
+    /// Appends the form in which `event`, parsed from `value`, travels to where it is applied.
     fn pack(&self, event: &E, value: &[u8], packed: &mut Vec<u8>) {
         let _ = event;
         packed.extend_from_slice(value);

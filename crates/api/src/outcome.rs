@@ -1,4 +1,4 @@
-//! What an event came to, and the frame in which that travels from its executor to its sequencer.
+//! What an event came to, and the frame in which that travels to its sequencer.
 //!
 //! ```text
 //! flags | if rejected: u16 length, reason | if it emitted: u32 length, records | body

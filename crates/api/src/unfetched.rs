@@ -1,4 +1,4 @@
-//! The harness's stand-in for an executor that has yet to fetch what an event looks up.
+//! The harness's stand-in for a hub that has yet to fetch what an event looks up.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -70,7 +70,6 @@ impl<'a> Watch<'a> {
     }
 
     /// The same for a frame with scopes, so that a poison event can be tried on the rows that it met.
-    #[allow(dead_code, reason = "the hub is gaining its scopes")]
     pub fn in_round(self, round: Round<'a>) -> Watch<'a> {
         Watch { round: Some(round), ..self }
     }

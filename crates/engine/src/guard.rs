@@ -69,7 +69,7 @@ pub struct Call<'a> {
     pub attempt: Option<&'a Attempt<'a>>,
 }
 
-/// One of the times that an event is applied while its executor fetches rows. Only the last counts.
+/// One of the times that an event is applied while the hub fetches rows. Only the last counts.
 pub struct Attempt<'a> {
     /// It is higher for each later one, and the same on every replica.
     pub round: u32,
@@ -132,7 +132,7 @@ impl From<Malformed> for Unfinished {
     }
 }
 
-/// Where an event is from. It travels in front of the packed event, so that an executor can name it.
+/// Where an event is from. It travels in front of the packed event, so that whoever applies it can name it.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
     /// Its place among its batch's events.

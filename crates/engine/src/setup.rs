@@ -81,7 +81,7 @@ impl Setup {
     /// What one batch's events, outcomes, results or emitted records may each take in memory. The
     /// sequencer aims below that, but it never splits a producer's batch, and cannot foresee results.
     pub(crate) fn batch_share_bytes(&self) -> usize {
-        self.settings.batch_work_bytes.max(self.layout.limits.bundled_bytes())
+        self.settings.batch_work_bytes.max(self.layout.limits.slice_bytes / 64)
     }
 
     /// Spills a part of a batch that is over the [batch's share](Self::batch_share_bytes).

@@ -39,9 +39,9 @@ pub(crate) enum Transaction<'a> {
     /// [`Form`], and then its record.
     Undeclared(StreamId, &'a [u8]),
     /// A count and that many [`Key`]s. Its outcome is their rows. If a scan follows, they are the
-    /// scopes of a [search](crate::executor::scoped::search).
+    /// scopes of a [search](crate::search).
     Read(&'a [u8]),
-    /// A read that its executor has no room for.
+    /// A search that this version has no index for.
     DeferredRead,
 }
 
@@ -56,7 +56,7 @@ pub(crate) enum Form {
     /// What its codec is given.
     Plain,
     Firing,
-    /// A record that [its executor decodes](crate::schemas::undeclared).
+    /// A record that [the hub decodes](crate::schemas::undeclared).
     Encoded,
 }
 

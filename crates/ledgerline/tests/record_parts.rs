@@ -55,7 +55,7 @@ async fn post_with_headers(url: String) {
         ("Ledgerline-Header", "Tenant=acme"),
         ("traceparent", "00-ab"),
     ];
-    // The first batch declares too many keys to be planned, so its executor declares them again.
+    // The first batch declares too many keys for its epoch, so the hub declares them again.
     for (keys, events) in [(10_000, 300), (1, 5000)] {
         let (_, answer) = post(&all, keys, events).await;
         assert_eq!(answer.matches("card acme 00-ab Some(7)").count(), events);

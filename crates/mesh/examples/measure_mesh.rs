@@ -1,7 +1,7 @@
 //! Measures the mesh on loopback: `measure_mesh NODES MESSAGE_BYTES FIRST_PORT`.
 //!
 //! A hundred times a second, node 0 sends two messages to every other node and waits for their
-//! echoes, as an executor does with its owners. Each node has a runtime and an engine's thread.
+//! echoes, as the hub does with its owners. Each node has a runtime and an engine's thread.
 
 use std::time::{Duration, Instant};
 

@@ -189,11 +189,6 @@ impl Layout {
         range_of_slot(slot_of(key), self.ranges())
     }
 
-    /// The shard that a range is part of.
-    pub fn owner_of_range(&self, range: RangeId) -> ShardId {
-        ShardId(range.0 / (self.ranges() / self.shards))
-    }
-
     /// The lane that orders a partition. Adding partitions moves none of the others. For the posted
     /// events of a retired lane, it is the lane whose sequencer publishes what is left of their results.
     pub fn lane_of(&self, partition: Partition) -> LaneId {

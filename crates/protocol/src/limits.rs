@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
 
-/// About what a declared key takes beside its bytes, in the planner and then at its owner.
+/// About what a declared key takes beside its bytes, in its lane and at its owner.
 pub const KEY_OVERHEAD_BYTES: usize = 48;
 
 /// Outcomes and results of up to this size each are allowed for in the number of a batch's events.
@@ -18,15 +18,15 @@ pub const USUAL_OUTCOME_BYTES: usize = 512;
 pub struct Limits {
     /// An event whose declared rows are larger than this in all is rejected.
     pub transaction_bytes: usize,
-    /// An executor borrows about this much at a time, and produces about as much before it hands
+    /// The hub borrows about this much at a time, and produces about as much before it hands
     /// that on. An epoch that needs more runs in several slices.
     pub slice_bytes: usize,
     /// An epoch of very many rows may borrow this much for each, though that is more than a slice.
     pub small_row_bytes: usize,
-    /// What an epoch's declared keys may take, shared evenly among the lanes. An epoch in which a
-    /// lane has more is not planned: one executor declares and runs it, slice by slice.
+    /// What an epoch's declared keys may take, shared evenly among the lanes. The hub declares
+    /// and runs the events beyond that, slice by slice.
     pub declared_bytes: usize,
-    /// An executor lets further large reads wait for a later epoch once it has answered this much.
+    /// A lane lets further large reads wait for a later epoch once it has answered this much.
     pub read_bytes: usize,
     /// Replies to one node are split into messages of about this size.
     pub replies_bytes: usize,
@@ -54,7 +54,7 @@ impl Limits {
         self.read_bytes / 4096
     }
 
-    /// The share of a slice for a loan of `rows`, out of all of its executor's rows and lenders.
+    /// The share of a slice for a loan of `rows`, out of all of its epoch's rows and lenders.
     /// The part that goes by lenders keeps a few large rows among many small ones from being withheld.
     pub fn loan_bytes(&self, rows: usize, all_rows: usize, lenders: usize) -> usize {
         let by_rows = self.slice_bytes * rows / all_rows.max(1);
@@ -67,17 +67,7 @@ impl Limits {
         (self.slice_bytes / 4 / ranges).max(4 * self.small_row_bytes * keys)
     }
 
-    /// The most that one executor forwards to another. Further rows go through their owners.
-    pub fn forward_bytes(&self) -> usize {
-        self.slice_bytes / 4
-    }
-
-    /// An executor whose rows take more forwards none, as several executors' may wait on one node.
-    pub fn held_bytes(&self) -> usize {
-        2 * self.slice_bytes
-    }
-
-    /// An executor asks for about so many missed rows in one round.
+    /// The hub asks for about so many missed rows in one round.
     pub fn round_rows(&self) -> usize {
         (self.slice_bytes / 128).max(8)
     }
@@ -85,11 +75,6 @@ impl Limits {
     /// A slice ends at its next miss once its rounds have brought this much.
     pub fn looked_up_bytes(&self) -> usize {
         2 * self.slice_bytes
-    }
-
-    /// A larger payload goes straight to its receiver, so that no bundle of a relay grows large.
-    pub fn bundled_bytes(&self) -> usize {
-        self.slice_bytes / 64
     }
 
     /// One partition's results of one epoch are cut into pieces of about this size.

@@ -39,7 +39,7 @@ function showHeadlines({ anyReport, rate, rejectedRate, slowest, ...figures }) {
   say("rate", count(rate));
   say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : rate === 0 ? "no results" : "not known now");
   say("latency", slowest ? `${precise(slowest.p99_ms)} ms` : "–");
-  say("latency-note", slowest ? `${count(slowest.events)} events an epoch, largest group ${count(slowest.largest_group)}` : "no recent epoch");
+  say("latency-note", slowest ? `${count(slowest.events)} events an epoch` : "no recent epoch");
   say("lag", count(figures.waiting));
   const lagNote = figures.waiting == null ? "not known while results are held up" : "in the sources, without a result yet";
   say("lag-note", figures.waitingMs ? `the oldest for ${span(figures.waitingMs)}` : lagNote);

@@ -173,7 +173,7 @@ pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Ap
 }
 
 struct Scripts {
-    /// Whether events travel to their executors in a compact form, or as they came.
+    /// Whether events travel to their frames in a compact form, or as they came.
     packs: bool,
     emits: bool,
     timed_streams: usize,

@@ -109,8 +109,12 @@ pub(crate) enum Course {
     Storm,
     Liveness,
     Failover,
+    /// The first so many replicas of the hub are lost together, and come back.
+    HubOutage(u8),
     Rollout(Rollout),
-    FanOut { groups: usize },
+    FanOut {
+        groups: usize,
+    },
 }
 
 /// The order in which a second build replaces the nodes, each as soon as the probes allow.
@@ -244,6 +248,17 @@ impl Scenario {
             latencies: Latencies { mesh, kafka, job, fetch, store },
             ..Scenario::with_shape(seed, shards, replicas).without_faults()
         }
+    }
+
+    /// As a [failover](Scenario::failover), but so many of the hub's two replicas are lost together.
+    pub fn hub_outage(seed: u64, shards: u16, lost: u8) -> Scenario {
+        Scenario { course: Course::HubOutage(lost), ..Scenario::failover(seed, shards, 2) }
+    }
+
+    /// The same scenario with the widest window, and jobs so slow that many epochs' are under way at once.
+    pub fn with_slow_jobs(mut self) -> Scenario {
+        (self.latencies.job, self.lent_epochs) = (millis(60), 9);
+        self
     }
 
     /// Steady traffic with the usual settings, during which a second build is rolled out.

@@ -1,10 +1,13 @@
-//! The hub under simulation. Replay a failing seed with `simulate SEED --trace`, and its other options.
+//! Scenarios that aim at the hub's own hazards. Those of `simulation.rs` run on it too.
 
-use ledgerline_simulator::{Coverage, Flaw, Scenario};
+use ledgerline_simulator::{Coverage, Fault, Scenario};
+use rayon::prelude::*;
 
 use crate::sweeps::run_all;
 
 mod sweeps;
+
+const BOTH: &str = "epochs with events both in their lanes and on the hub";
 
 fn assert_reached(coverage: &Coverage, least: u64, paths: &[&str]) {
     for what in paths {
@@ -15,44 +18,22 @@ fn assert_reached(coverage: &Coverage, least: u64, paths: &[&str]) {
 
 /// Replicas compare their payloads, so one whose marks differ after a restore halts the run.
 #[test]
-fn every_promise_holds_under_faults_and_a_restored_replica_has_the_marks_of_one_that_ran_on() {
-    let coverage = run_all((0..600).map(Scenario::from_seed));
-    let paths = [
-        "crashes",
-        "state syncs",
-        "later slices",
-        "rounds",
-        "too_large",
-        "reads deferred",
-        "rows flushed",
-        "resident tables evicted",
-        "payloads resent",
-        "parts side by side",
-        "parts side by side in slices",
-        "epochs with events both in their lanes and on the hub",
-    ];
-    assert_reached(&coverage, 5, &paths);
+fn a_restored_replica_has_the_marks_of_one_that_ran_on() {
+    let coverage = run_all((0..120).map(|seed| {
+        let mut scenario = Scenario::with_shape(seed, 1 + (seed % 3) as u16, 2);
+        (scenario.lent_epochs, scenario.faults) = (9, vec![Fault::Crash]);
+        if seed % 2 == 0 { scenario } else { scenario.with_scopes() }
+    }));
+    assert_reached(&coverage, 100, &["crashes", "checkpoints", BOTH]);
 }
 
 #[test]
-fn every_feature_equals_the_serial_run() {
-    let coverage = run_all((0..720).map(|seed| {
-        let mut scenario = Scenario::from_seed(seed);
-        scenario.has_verdicts = seed % 5 == 0;
-        match seed % 12 {
-            0 | 1 => scenario.with_scopes(),
-            2 => scenario.with_scopes().with_expiry().with_outputs(),
-            3 => scenario.with_reconfigurations().with_scopes().with_resends(),
-            4 | 5 => scenario.with_indexes(),
-            6 => scenario.with_indexes().with_expiry().with_outputs(),
-            7 => scenario.with_timers(),
-            8 => scenario.with_lane_changes().with_native_topics(),
-            9 => scenario.with_builds().with_pages(),
-            10 => scenario.with_reconfigurations().with_resends().with_outputs(),
-            _ => scenario.with_lone_survivors(),
-        }
+fn jobs_may_finish_in_any_order() {
+    let coverage = run_all((0..60).map(|seed| {
+        let scenario = Scenario::with_shape(seed, 1 + (seed % 3) as u16, 2).with_slow_jobs();
+        if seed % 4 == 0 { scenario.with_scopes() } else { scenario }
     }));
-    assert_reached(&coverage, 20, &["layouts changed", "rounds", "later slices"]);
+    assert_reached(&coverage, 20, &["jobs overtaken by two epochs", "parts side by side", BOTH]);
 }
 
 #[test]
@@ -70,24 +51,19 @@ fn a_lone_node_looks_rows_up_where_they_are() {
     assert_reached(&coverage, 20, &["rounds", "later slices", "resident tables evicted"]);
 }
 
-/// The seed picks the replica and its fate, so a quarter of the runs lose one of the hub's.
 #[test]
-fn losing_any_one_replica_even_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
-    for seed in 0..24 {
-        let mut scenario = Scenario::failover(seed, 4, 2);
-        scenario.lent_epochs = 6;
-        let wait = scenario.run().map(|summary| summary.longest_wait);
+fn a_dead_or_paused_replica_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let wait = Scenario::hub_outage(seed, 4, 1).run().map(|summary| summary.longest_wait);
         assert!(wait.as_ref().is_ok_and(|wait| wait.as_millis() < 250), "seed {seed}: {wait:?}");
-    }
+    });
 }
 
 #[test]
-fn an_application_that_is_not_deterministic_halts_the_ledger() {
-    run_all(
-        (0..120).zip(Flaw::ALL.into_iter().cycle()).map(|(seed, flaw)| {
-            Scenario::with_shape(seed, 1 + (seed % 4) as u16, 2).with_flaw(flaw)
-        }),
-    );
+fn every_promise_holds_when_the_whole_hub_dies_or_pauses_and_comes_back() {
+    let coverage =
+        run_all((0..40).map(|seed| Scenario::hub_outage(seed, 2 + (seed % 3) as u16, 2)));
+    assert_reached(&coverage, 20, &["crashes", "payloads resent", BOTH]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Outputs: the records that transactions emit, and the change feed.
 //!
 //! ```text
-//! executor --Outcomes--> sequencer --Emit--> holder --Count--> lane 0's sequencer
+//! hub --HubOutcomes--> sequencer --Emit--> holder --Count--> lane 0's sequencer
 //!  `capture`             `parcels`           `merge`           `markers`
 //! ```
 //!

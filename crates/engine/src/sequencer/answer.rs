@@ -29,9 +29,9 @@ use crate::{Setup, StreamCounts};
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 #[derive(Default)]
 pub(crate) struct Outcomes {
-    /// For each executor, its transactions' frames as byte strings, in their order, slice by slice.
+    /// For the lane and for the hub, its transactions' frames as byte strings, in their order, slice by slice.
     pub bodies: Vec<Vec<Spillable>>,
-    /// For each transaction, the executor that has its outcome.
+    /// For each transaction, which of the two has its outcome.
     pub body_of: Vec<u16>,
     /// The bytes of the events' rows and outcomes.
     pub weight: u64,

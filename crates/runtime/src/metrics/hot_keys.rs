@@ -1,4 +1,4 @@
-//! Finding hot keys in the planner's samples, in bounded memory. Counts fade with time.
+//! Finding hot keys in the lanes' samples, in bounded memory. Counts fade with time.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};

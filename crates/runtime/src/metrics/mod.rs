@@ -106,7 +106,7 @@ impl Metrics {
             unplanned_epochs: Counter::<u64>::default(),
                 "Epochs that declared too many keys, so that the hub ran them slice by slice";
             epoch_events: sizes(), "Events in an epoch, over all lanes";
-            largest_group_events: sizes(), "Events in an epoch's largest group";
+            largest_group_events: sizes(), "Events of an epoch that ran on the hub, which only shard 0 counts";
             epoch_seconds: durations(), "Time from an epoch's first stage here to its last";
             stage_seconds: Durations::new_with_constructor(durations as _),
                 "Time that an epoch took to reach a stage from the stages before it";

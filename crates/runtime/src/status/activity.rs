@@ -31,7 +31,7 @@ pub struct RecentEpochs {
     pub stages_ms: Vec<(String, f64)>,
     /// The mean number of events in an epoch, over all lanes.
     pub events: f64,
-    /// The mean number of events in an epoch's largest group.
+    /// The mean number of an epoch's events that ran on the hub. Only shard 0 knows it.
     pub largest_group: f64,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! All of it runs on one thread, with the order log in memory and every row made up when it is
 //! fetched. So the figures are the engine's own work, without disks, sockets or waiting.
-//! `apply` is what the next epoch waits for, and `execute` is the rest of an executor's job.
+//! Only a part of `hub` is serial.
 
 mod bank;
 mod floors;

@@ -159,7 +159,7 @@ impl World<'_> {
         Remedy::SwitchOn(machine)
     }
 
-    fn pause(&mut self, machine: MachineId) -> Remedy {
+    pub(super) fn pause(&mut self, machine: MachineId) -> Remedy {
         self.trace.note(self.now, machine, "is paused");
         self.machines[machine].pauses += 1;
         Remedy::Resume(machine)

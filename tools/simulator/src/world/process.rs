@@ -61,6 +61,8 @@ pub struct Process {
     pub residence: Residence,
     pub filter: Filter,
     pub done: Epoch,
+    /// Of the jobs that have finished.
+    highest_rank: u64,
 }
 
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
@@ -200,6 +202,7 @@ impl World<'_> {
             checkpointer: Checkpointer::new(checkpoint.epoch),
             residence: Residence::new(scenario.seed, id),
             filter,
+            highest_rank: 0,
             done: checkpoint.epoch,
         })));
         self.machines[machine].process = Some(id);
@@ -328,8 +331,17 @@ impl World<'_> {
             Output::Job(job) => {
                 let delay = self.delay(self.scenario.latencies.job);
                 let guard = Verdicts(self.scenario.has_verdicts);
-                let run = move || job.run_guarded(&guard).expect("no call is held");
-                self.later(id, delay, move |world| world.give(id, Input::Finished(run())));
+                self.later(id, delay, move |world| {
+                    let (rank, highest) = (job.rank(), &mut world.process(id).highest_rank);
+                    *highest = rank.max(*highest);
+                    if rank > 0 && rank + 1 < *highest {
+                        world.coverage.note("jobs overtaken by two epochs");
+                    }
+                    world.give(
+                        id,
+                        Input::Finished(job.run_guarded(&guard).expect("no call is held")),
+                    )
+                });
             }
             Output::Fetch(fetch) => {
                 let delay = self.delay(self.scenario.latencies.fetch);

@@ -63,6 +63,7 @@ impl World<'_> {
             Course::Storm => self.weather_storm()?,
             Course::Liveness => self.survive()?,
             Course::Failover => self.fail_over()?,
+            Course::HubOutage(lost) => self.lose_hub(lost.into())?,
             Course::Rollout(order) => self.roll_out(order)?,
             Course::FanOut { groups } => self.count_fan_out(groups)?,
         }
@@ -126,6 +127,25 @@ impl World<'_> {
         self.trace.fault(self.now, "every replica is back");
         self.apply(remedy);
         self.trickle(millis(3_000))
+    }
+
+    /// The hub's replicas are the first machines.
+    fn lose_hub(&mut self, replicas: usize) -> Verdict {
+        self.reach("starting", World::catching_up_left)?;
+        let steady = millis(500) + self.dice.up_to(millis(2_500));
+        self.trickle(steady)?;
+        let lose = |machine| match self.dice.one_in(2) {
+            true => self.switch_off(machine),
+            false => self.pause(machine),
+        };
+        let remedies = Vec::from_iter((0..replicas).map(lose));
+        let outage = self.dice.up_to(millis(2_000));
+        self.trickle(outage)?;
+        for remedy in remedies {
+            self.apply(remedy);
+            self.trickle(millis(500))?;
+        }
+        Ok(())
     }
 
     pub(super) fn trickle(&mut self, span: Duration) -> Verdict {

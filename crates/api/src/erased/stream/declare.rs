@@ -49,7 +49,7 @@ impl Declaration {
         self.keys.iter().map(|(key, access)| (key, access.writes))
     }
 
-    /// The event as its executor needs it: its [keys](crate::erased::PackedKeys), and then what its codec packed.
+    /// The event as a frame needs it: its [keys](crate::erased::PackedKeys), and then what its codec packed.
     pub fn packed(&self) -> &[u8] {
         &self.packed
     }

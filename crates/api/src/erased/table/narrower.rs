@@ -11,7 +11,7 @@ use crate::columns;
 use crate::{Record, Table};
 
 /// What has been found out about other types than the table's own. It is a list that only grows, so
-/// that executors read it without a lock.
+/// that all threads read it without a lock.
 #[derive(Clone, Default)]
 pub(super) struct KnownTypes(OnceLock<Box<(TypeId, Option<usize>, KnownTypes)>>);
 

@@ -153,7 +153,6 @@ impl Rows {
     }
 
     /// Gives a range to a job, unless it is away already.
-    #[allow(dead_code, reason = "the owner uses its ranges at home")]
     pub fn take(&mut self, range: RangeId) -> Option<LentRange> {
         assert!(!self.is_flushing, "no range is used during a flush");
         let index = self.index_of(range);

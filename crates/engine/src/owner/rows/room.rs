@@ -20,7 +20,6 @@ impl Rows {
     }
 
     /// While this holds, no range may be taken or used.
-    #[allow(dead_code, reason = "the owner uses its ranges at home")]
     pub fn wants_all_home(&self, context: &Context) -> bool {
         self.is_flushing
             || self.is_search_due

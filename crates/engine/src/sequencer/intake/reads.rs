@@ -62,7 +62,7 @@ impl Reads {
         while bytes <= most_bytes && keys <= most_keys && page_bytes <= most_page_bytes {
             let Some(read) = self.remove(0) else { break };
             bytes += key_bytes(&read);
-            // A search has its executor fetch an entry for each row, and one more.
+            // A search has the hub fetch an entry for each row, and one more.
             let search = read.scan.as_ref().filter(|_| read.is_search);
             keys += read.keys.len() + search.map_or(0, |scan| 2 * scan.most_rows + 1);
             page_bytes += read.scan.as_ref().map_or(0, |scan| scan.largest_page_bytes());

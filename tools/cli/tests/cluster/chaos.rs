@@ -183,8 +183,7 @@ fn operate(operations: &str) {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
-/// At the usual tuning, only epochs of thousands of events use several executors, offers or row
-/// forwarding.
+/// At the usual tuning, only epochs of thousands of events use offers, or wait for a full window.
 #[test]
 fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
     treat_every_epoch_as_large(

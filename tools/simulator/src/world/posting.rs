@@ -67,7 +67,7 @@ struct Copy {
 
 impl World<'_> {
     pub(super) fn post_request(&mut self, lines: u64) {
-        let is_failover = matches!(self.scenario.course, Course::Failover);
+        let is_failover = matches!(self.scenario.course, Course::Failover | Course::HubOutage(1));
         let is_rollout = matches!(self.scenario.course, Course::Rollout(_));
         let is_keyed = is_failover || is_rollout || !self.dice.one_in(3);
         // A clock that leaps shortens the window, and then only a client's time protects it.
@@ -221,7 +221,10 @@ impl World<'_> {
         self.posting.copies.insert(number, copy);
         self.give_later(id, Duration::ZERO, Input::Post { post, is_new: true });
         if self.dice.one_in(10)
-            && !matches!(self.scenario.course, Course::Failover | Course::Rollout(_))
+            && !matches!(
+                self.scenario.course,
+                Course::Failover | Course::HubOutage(1) | Course::Rollout(_)
+            )
         {
             let patience = millis(5) + self.dice.any_scale_up_to(RETRY_AFTER);
             self.later(id, patience, move |world| {

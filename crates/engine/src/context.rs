@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub open: BTreeMap<Epoch, OpenEpoch>,
     /// The window reaches at least this far, for the sake of a build that waits to be named.
     pub window_widened_to: Epoch,
+    /// As [`Trace::skipped_bytes`].
+    pub skipped_bytes: u64,
     pub builds: Builds,
     pub outputs: VecDeque<Output>,
     /// Gathered for each gateway, so that one message carries many.

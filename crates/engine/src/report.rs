@@ -171,6 +171,8 @@ pub struct Trace {
     pub parts: u8,
     /// How many times it asked for payloads.
     pub asked: u32,
+    /// The bytes of batches that its lanes have read and skipped since the last epoch was done.
+    pub skipped_bytes: u64,
     /// The longest time in which nothing came for it, and what came then.
     pub longest_wait: Option<(Awaited, Duration)>,
     /// For how long new events had waited for a checkpoint, if that ended while it was the oldest.

@@ -210,6 +210,9 @@ async fn read(
     loop {
         match frame::read(&mut socket, pulse).await? {
             Some((Message::Bulletin(bulletin), _)) => shared.bulletins.receive(peer, bulletin),
+            Some((Message::Record(lane, record), _)) => {
+                _ = shared.bulletins.siblings_records.send((lane, record));
+            }
             Some((message, bytes)) => hand_over(Input::Peer(peer, pedigree, message), bytes).await,
             None => {}
         }

@@ -31,10 +31,10 @@ use bytes::Bytes;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::MeshCommand;
-use ledgerline_protocol::{Message, NodeId, Pedigree};
+use ledgerline_protocol::{LaneId, Message, NodeId, Pedigree};
 use ledgerline_security::{Acceptor, Connector};
 use ledgerline_support::{Bulletins, Inputs};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 
 use self::handshake::Credentials;
@@ -162,6 +162,7 @@ impl Mesh {
         for outgoing in [shared.bulletins.outgoing(), shared.bulletins.outgoing_beats()] {
             tasks.spawn(shared.clone().carry_bulletins(outgoing));
         }
+        tasks.spawn(shared.clone().carry_records(shared.bulletins.own_records.subscribe()));
         for &peer in shared.links.keys() {
             let shared = shared.clone();
             tasks.spawn(async move { shared.links[&peer].run(&shared).await });
@@ -210,6 +211,15 @@ impl Shared {
         while outgoing.changed().await.is_ok() {
             let message = Message::Bulletin(outgoing.borrow_and_update().clone());
             self.links.keys().for_each(|&peer| self.send(peer, &message));
+        }
+    }
+
+    async fn carry_records(self: Arc<Self>, mut records: broadcast::Receiver<(LaneId, Bytes)>) {
+        loop {
+            let Ok((lane, record)) = records.recv().await else { continue };
+            let message = Message::Record(lane, record);
+            let siblings = self.links.keys().filter(|peer| peer.shard == self.bulletins.own.shard);
+            siblings.for_each(|&sibling| self.send(sibling, &message));
         }
     }
 

@@ -37,6 +37,9 @@ pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerS
 /// The size of the largest record.
 pub const MAX_RECORD_BYTES: usize = 16 << 20;
 
+/// A record of this size or more is not sent to a reader that [has it already](Client::expect).
+pub const LARGE_RECORD_BYTES: usize = 4 << 10;
+
 /// A lane's number, from 0.
 pub type Lane = u16;
 

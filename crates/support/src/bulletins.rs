@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use ledgerline_protocol::{Epoch, NodeId, ShardId};
-use tokio::sync::watch;
+use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId};
+use tokio::sync::{broadcast, watch};
 use tokio::time::Instant;
 
 /// These begin a bulletin that holds a [`Notice`] or a [`Beat`]. Any other is text.
 const NOTICE: u8 = 0;
 const BEAT: u8 = 1;
+/// How many records may wait to be passed on.
+const RECORDS: usize = 64;
 
 /// What a node that serves topics says about itself many times a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,6 +111,10 @@ impl Notice {
 pub struct Bulletins {
     /// This node.
     pub own: NodeId,
+    /// The large records that it appends to the order log, for the mesh to carry to its siblings.
+    pub own_records: broadcast::Sender<(LaneId, Bytes)>,
+    /// Those that the mesh has brought from them. The log servers send any that are lost.
+    pub siblings_records: broadcast::Sender<(LaneId, Bytes)>,
     outgoing: watch::Sender<Bytes>,
     latest: watch::Sender<BTreeMap<NodeId, (Instant, Bytes)>>,
     notice: watch::Sender<Notice>,
@@ -124,7 +130,20 @@ impl Bulletins {
     pub fn new(own: NodeId) -> Bulletins {
         let (outgoing, latest, notice, notices, beat, beats, hang_ups, signs_of_life) =
             Default::default();
-        Bulletins { own, outgoing, latest, notice, notices, beat, beats, hang_ups, signs_of_life }
+        let [own_records, siblings_records] = [(); 2].map(|()| broadcast::Sender::new(RECORDS));
+        Bulletins {
+            own,
+            own_records,
+            siblings_records,
+            outgoing,
+            latest,
+            notice,
+            notices,
+            beat,
+            beats,
+            hang_ups,
+            signs_of_life,
+        }
     }
 
     /// Sends a bulletin to every node, this one included.

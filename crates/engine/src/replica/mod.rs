@@ -103,6 +103,7 @@ impl Replica {
             set_aside: Epoch(0),
             awaits_uploads: false,
             window_widened_to: Epoch(0),
+            skipped_bytes: 0,
             last: None,
             configuration_is_over: false,
             open: Default::default(),
@@ -324,6 +325,7 @@ impl Replica {
         let OpenEpoch { mut trace, shown, .. } = oldest.remove();
         self.saving.keep_shown(shown);
         let (time, calendar) = (trace.time, trace.calendar);
+        trace.skipped_bytes = std::mem::take(&mut context.skipped_bytes);
         trace.held_back = std::mem::take(&mut self.held_back);
         let (mut lanes, mut results) = batches.close(epoch);
         if let Some(outputs) = &mut self.outputs {

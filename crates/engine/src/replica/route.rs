@@ -204,7 +204,7 @@ impl Replica {
             Message::Leaving(hold) => self.leavers.note(from, hold, context.now),
             Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
-            Message::Bulletin(_) => {}
+            Message::Bulletin(_) | Message::Record(..) => {}
             Message::Diverged(reason) => self.stop(Stop::Diverged(reason)),
         }
         Ok(())

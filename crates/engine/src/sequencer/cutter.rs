@@ -323,6 +323,10 @@ impl Sequencer {
         if head.replayed > context.done.min(pace.finished) {
             return None;
         }
+        // One batch settles who leads. If it loses, all that follow it are wasted too.
+        if self.under_way.front().is_some_and(|it| self.leadership.is_contested(it.header.epoch)) {
+            return None;
+        }
         if epoch <= context.begun {
             // A replica this far behind publishes late. It falls silent, so that a sibling steps in.
             let last = context.done.plus(2 * context.epochs_in_flight());

@@ -134,9 +134,13 @@ impl Lane {
                 self.read_to_end = false;
                 return Ok(());
             }
-            if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
-                self.check_runs(&batch, context.layout())?;
-                self.accept(batch, batches, context);
+            match batch {
+                Some(batch) if self.counts(&batch) => {
+                    self.check_runs(&batch, context.layout())?;
+                    self.accept(batch, batches, context);
+                }
+                Some(_) => context.skipped_bytes += record.len() as u64,
+                None => {}
             }
         }
         self.read_to_end = at_end && self.next_offset == self.receipts.next_offset;

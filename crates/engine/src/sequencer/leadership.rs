@@ -20,6 +20,8 @@ const PATIENCE_WITH_THE_LOG: RangeInclusive<u32> = 4..=32;
 /// Nor is a batch late before twice the time that batches have lately taken. That time counts up
 /// to this many times the allowed silence.
 const SLOWEST_LOG: u32 = 128;
+/// While the log is slow, the allowed silence grows up to this many times.
+const PATIENCE_WITH_SILENCE: u32 = 8;
 /// Wrong guesses are forgotten after this many times the allowed silence.
 const GRUDGE: u32 = 80;
 /// After so many batches of siblings without one announcement, the link between them is down.
@@ -32,6 +34,8 @@ pub(crate) struct Leadership {
     stepped_in: bool,
     /// Batches that siblings announced and that are not yet in the log, oldest first.
     announced: VecDeque<(Epoch, Duration)>,
+    /// The last of those, also once this replica has stepped in.
+    newest_announced: Epoch,
     /// Since when a batch has been due or under way without a word from the leading replica.
     silent_since: Option<Duration>,
     patience_with_the_log: u32,
@@ -53,6 +57,7 @@ impl Leadership {
             replica,
             stepped_in: false,
             announced: VecDeque::new(),
+            newest_announced: Epoch(0),
             silent_since: None,
             patience_with_the_log: *PATIENCE_WITH_THE_LOG.start(),
             ordered_at: context.now,
@@ -64,6 +69,11 @@ impl Leadership {
 
     pub fn is_this_replica(&self, context: &Context) -> bool {
         self.stepped_in || self.replica == context.setup.node.replica
+    }
+
+    /// Whether a sibling's batch of this epoch may be ahead of this replica's in the log.
+    pub fn is_contested(&self, epoch: Epoch) -> bool {
+        epoch <= self.newest_announced
     }
 
     /// The node whose batch counted last.
@@ -101,6 +111,7 @@ impl Leadership {
         }
         self.stepped_in = false;
         self.silent_since = None;
+        self.newest_announced = self.newest_announced.max(epoch);
         if self.announced.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.announced.push_back((epoch, context.now));
         }
@@ -113,8 +124,15 @@ impl Leadership {
         self.replica = replica;
         let is_siblings = replica != context.setup.node.replica;
         self.unannounced = self.unannounced.saturating_add(is_siblings.into());
+        // Its rival has lost to a batch that was under way, and so would the next.
+        self.stepped_in &= !is_siblings || epoch > self.newest_announced;
         self.silent_since = None;
         self.announced.retain(|(announced, _)| *announced > epoch);
+        if !is_siblings {
+            self.newest_announced = Epoch(0);
+        } else if self.newest_announced > epoch && self.announced.is_empty() {
+            self.announced.push_back((self.newest_announced, context.now));
+        }
     }
 
     /// Steps in if the leading replica has failed, and otherwise says when to look again. `due_at`
@@ -129,7 +147,10 @@ impl Leadership {
         let this = u32::from(context.setup.node.replica);
         let turn = (this + replicas - u32::from(self.replica) % replicas) % replicas;
         let patience = context.settings().takeover_after * turn;
-        let silent_too_long = self.silent_since.map(|since| since + patience);
+        // A silent replica's batches may still be coming out of a slow log, ahead of any rival.
+        let draining = if self.has_announced() { self.log_delay * 2 } else { Duration::ZERO };
+        let silence = draining.clamp(patience, patience * PATIENCE_WITH_SILENCE);
+        let silent_too_long = self.silent_since.map(|since| since + silence);
         if self.doubted_at + patience * GRUDGE <= now {
             self.patience_with_the_log = *PATIENCE_WITH_THE_LOG.start();
         }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::directory::{Route, WATCH_TIMEOUT};
 use super::hedge::{self, Budget};
 use super::{CALL_TIMEOUT, Shared, no_leader};
-use crate::wire::{Channel, Errand, Failure, Link, Terms};
+use crate::wire::{Channel, Errand, Failure, Link, Sequence, Terms};
 use crate::{Lane, MAX_RECORD_BYTES};
 
 const QUEUE_BYTES: usize = 64 << 20;
@@ -39,6 +39,7 @@ const PROBLEM_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Queue {
+    writer: u64,
     state: Mutex<State>,
     pushed: Notify,
     /// It is no longer empty.
@@ -48,8 +49,10 @@ pub(super) struct Queue {
 /// The record that is first in a queue.
 pub(super) struct Oldest {
     pub since: Instant,
+    /// For how long those before it have been.
+    pub usual_wait: Duration,
     /// How many records the queue has had committed before it, and how many bytes.
-    number: u64,
+    pub number: u64,
     pub committed_bytes: u64,
 }
 
@@ -61,16 +64,27 @@ struct State {
     committed_bytes: u64,
     /// Since when the first record has been the first.
     waiting_since: Option<Instant>,
+    /// For how long the slower records have lately been the first. It rises quickly and falls slowly.
+    usual_wait: Duration,
     obstacle: Option<String>,
     timeline: Option<u64>,
 }
 
 impl Queue {
+    pub fn new() -> Queue {
+        Queue { writer: rand::random(), ..Queue::default() }
+    }
+
+    pub fn holds(&self, record: &Bytes) -> bool {
+        self.state.lock().records.contains(record)
+    }
+
     pub fn confine(&self, timeline: u64) {
         self.state.lock().timeline = Some(timeline);
     }
 
-    pub fn push(&self, record: Bytes) {
+    /// Calls `taken` with a record that it does not drop, before that can be sent.
+    pub fn push(&self, record: Bytes, taken: impl FnOnce(&Bytes)) {
         if record.len() > MAX_RECORD_BYTES {
             return tracing::error!("the order log takes no record of {} bytes", record.len());
         }
@@ -80,6 +94,7 @@ impl Queue {
             return;
         }
         if state.bytes + record.len() <= QUEUE_BYTES && state.records.len() < QUEUE_RECORDS {
+            taken(&record);
             state.bytes += record.len();
             state.records.push_back(record);
             if state.waiting_since.is_none() {
@@ -97,13 +112,17 @@ impl Queue {
         state.bytes -= bytes;
         state.committed_records += 1;
         state.committed_bytes += bytes as u64;
+        let waited = state.waiting_since.map_or(Duration::ZERO, |since| since.elapsed());
+        state.usual_wait = (state.usual_wait * 15 / 16).max((state.usual_wait + waited) / 2);
         state.waiting_since = (!state.records.is_empty()).then(Instant::now);
         state.obstacle = None;
         bytes
     }
 
-    fn get(&self, position: usize) -> Option<Bytes> {
-        self.state.lock().records.get(position).cloned()
+    /// A record with its number.
+    fn get(&self, position: usize) -> Option<(Bytes, u64)> {
+        let state = self.state.lock();
+        Some((state.records.get(position)?.clone(), state.committed_records + position as u64))
     }
 
     pub async fn until_oldest(&self) -> Oldest {
@@ -112,10 +131,11 @@ impl Queue {
                 waiting_since: Some(since),
                 committed_records: number,
                 committed_bytes,
+                usual_wait,
                 ..
             } = *self.state.lock()
             {
-                return Oldest { since, number, committed_bytes };
+                return Oldest { since, usual_wait, number, committed_bytes };
             }
             self.begun.notified().await;
         }
@@ -127,9 +147,11 @@ impl Queue {
         state.records.front().filter(|_| state.committed_records == oldest.number).cloned()
     }
 
-    pub fn errand(&self, shared: &Shared, record: Bytes) -> Errand {
+    pub fn errand(&self, shared: &Shared, record: Bytes, number: u64) -> Errand {
         let may_use_reserve = shared.may_use_reserve.load(Relaxed);
-        Errand::Append(record, Terms { may_use_reserve, timeline: self.state.lock().timeline })
+        let timeline = self.state.lock().timeline;
+        let sequence = Sequence { writer: self.writer, number };
+        Errand::Append(record, Terms { may_use_reserve, timeline, sequence })
     }
 
     pub fn problem(&self, lane: Lane) -> Option<String> {
@@ -235,10 +257,10 @@ async fn offer(
     loop {
         while bytes < pace.window_bytes
             && sent.len() < WINDOW_RECORDS
-            && let Some(record) = queue.get(sent.len())
+            && let Some((record, number)) = queue.get(sent.len())
         {
             bytes += record.len();
-            let request = route.request(lane, queue.errand(shared, record));
+            let request = route.request(lane, queue.errand(shared, record, number));
             sent.push_back(link.call(request, pace.patience));
         }
         tokio::select! {

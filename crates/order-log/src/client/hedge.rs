@@ -1,23 +1,25 @@
 //! Sends a late record to its leader by another way, and keeps to that way if it wins.
 //!
 //! A leader that only its clients cannot reach keeps its lane, so no election helps them. A leader that
-//! is merely slow commits the original before the copy. So a copy that is answered first shows that the
-//! fault is in the way there. Only the oldest record is copied, and only within a budget of bytes.
+//! is merely slow gets the original first, and does not append the copy. So a copy that is appended shows
+//! that the fault is in the way there. Only the oldest record is copied, only once it is later than is
+//! usual, and only within a budget of bytes.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::append::Queue;
 use super::directory::Route;
 use super::{CALL_TIMEOUT, Shared};
 use crate::Lane;
-use crate::wire::Channel;
+use crate::wire::{Channel, Failure, Response};
 
-/// A record is late once it has been the oldest for this long.
+/// A record is late once it has been the oldest for three times the usual wait, within these bounds.
 const LATE_AFTER: Duration = Duration::from_millis(40);
+const LATE_AT_THE_LATEST: Duration = Duration::from_secs(1);
 /// Copies may add one part in this many to the committed bytes, and [`SPARE_BYTES`] more.
 const COMMITTED_PER_COPIED: i64 = 16;
 const SPARE_BYTES: i64 = 1 << 20;
@@ -56,7 +58,8 @@ pub(super) async fn until_overtaken(
     let began_at = Instant::now();
     loop {
         let oldest = queue.until_oldest().await;
-        let late_at = began_at.max(oldest.since) + LATE_AFTER;
+        let late_after = (3 * oldest.usual_wait).clamp(LATE_AFTER, LATE_AT_THE_LATEST);
+        let late_at = began_at.max(oldest.since) + late_after;
         let (mut copies, mut due_at) = (FuturesUnordered::new(), late_at);
         let mut tried = Vec::new();
         loop {
@@ -74,11 +77,17 @@ pub(super) async fn until_overtaken(
             {
                 tried.push(route.clone());
                 let link = shared.peers.link(&route.server, Channel::Records(lane));
-                let request = route.request(lane, queue.errand(shared, record));
+                let request = route.request(lane, queue.errand(shared, record, oldest.number));
                 let answer = link.call(request, CALL_TIMEOUT);
-                copies.push(async move { answer.await.map(|_| route) });
+                copies.push(async move {
+                    // The original has arrived, so only the way back can be at fault.
+                    if let Response::Repeated = answer.await? {
+                        sleep(late_after).await;
+                    }
+                    Ok::<_, Failure>(route)
+                });
             }
-            due_at = Instant::now() + LATE_AFTER;
+            due_at = Instant::now() + late_after;
         }
     }
 }

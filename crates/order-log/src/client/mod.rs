@@ -5,13 +5,15 @@ mod append;
 mod clocks;
 mod directory;
 mod hedge;
+mod known;
 mod placement;
 mod read;
+mod source;
 mod status;
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,6 +29,7 @@ pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
 pub use self::clocks::{ClockReading, ClockReadings};
 use self::directory::Directory;
+use self::known::{Author, Known};
 pub use self::placement::Zones;
 pub use self::read::{Reader, Records};
 use crate::wire::{Errand, Failure, Peers, Request, Response};
@@ -69,6 +72,7 @@ struct Shared {
     peers: Peers,
     directory: watch::Sender<Directory>,
     queues: Mutex<HashMap<Lane, Arc<Queue>>>,
+    known: Mutex<HashMap<Lane, Weak<Known>>>,
     may_use_reserve: AtomicBool,
     runtime: Handle,
     stopped: CancellationToken,
@@ -81,6 +85,7 @@ impl Client {
             peers: Peers::new(config.ledger, config.connector, &config.servers),
             directory: watch::Sender::default(),
             queues: Mutex::default(),
+            known: Mutex::default(),
             may_use_reserve: AtomicBool::new(false),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
@@ -142,7 +147,23 @@ impl Client {
     /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], if an equal one
     /// still waits, or if 64 MiB are waiting for the lane already.
     pub fn append(&self, lane: Lane, record: Bytes) {
-        self.queue(lane).push(record);
+        let known = self.shared.known(lane);
+        self.queue(lane).push(record, |record| {
+            known.inspect(|known| known.add(record.clone(), Author::ThisClient));
+        });
+    }
+
+    /// Whether appending this record again would be of no use just now. It still waits to be
+    /// committed, or it is large, and an open reader has yet to reach it.
+    pub fn is_under_way(&self, lane: Lane, record: &Bytes) -> bool {
+        self.queue(lane).holds(record)
+            || self.shared.known(lane).is_some_and(|known| known.is_unread(record))
+    }
+
+    /// Gives the lane's open readers a record that another client is appending, so that no server
+    /// need send it. They hand it out only if it is committed.
+    pub fn expect(&self, lane: Lane, record: Bytes) {
+        self.shared.known(lane).inspect(|known| known.add(record, Author::Another));
     }
 
     /// Has the lane's records, also those that wait, committed in this timeline and in no other.
@@ -154,7 +175,7 @@ impl Client {
     fn queue(&self, lane: Lane) -> Arc<Queue> {
         let mut queues = self.shared.queues.lock();
         let queue = queues.entry(lane).or_insert_with(|| {
-            let queue = Arc::<Queue>::default();
+            let queue = Arc::new(Queue::new());
             self.shared.spawn(append::deliver(self.shared.clone(), lane, queue.clone()));
             queue
         });
@@ -281,6 +302,17 @@ impl Client {
 impl Shared {
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+
+    /// `None` while the lane has no reader.
+    fn known(&self, lane: Lane) -> Option<Arc<Known>> {
+        self.known.lock().get(&lane)?.upgrade()
+    }
+
+    fn known_to_a_new_reader(&self, lane: Lane) -> Arc<Known> {
+        let known = self.known(lane).unwrap_or_default();
+        self.known.lock().insert(lane, Arc::downgrade(&known));
+        known
     }
 
     async fn ask(&self, name: &str, request: Request) -> Result<Response, String> {

@@ -10,6 +10,10 @@ use super::keeper::CALM_TICK;
 use crate::raft::{NOBODY, RaftId, StoredMembership, voters};
 
 const LONGEST_RETRY: Duration = Duration::from_millis(200);
+/// A full network delays heartbeats and loses some, and TCP takes a few round trips to mend that. An
+/// election would only add to the load. So a leader may be silent for this many, up to a limit.
+const ROUND_TRIPS: u32 = 6;
+const LONGEST_PATIENCE: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -87,9 +91,10 @@ fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
     };
     let heard = shared.heartbeats.heard(&node.member.name, copy.lane);
     let claims = heard.beat.is_some_and(|beat| beat.leads == Some(vote.leader_id));
+    let patience = patience.max((heard.round_trip * ROUND_TRIPS).min(LONGEST_PATIENCE));
     // On a machine that is short of CPU, commits may get through when heartbeats do not.
-    let is_committing = copy.machine.progressed_at.lock().is_some_and(|at| at.elapsed() < patience);
-    let is_heard = heard.silence < patience || (claims && is_committing);
+    let is_heard =
+        heard.silence < patience || (claims && commits_for(shared, &node.member.name, patience));
     // A new leader's claim takes a moment to get into its heartbeats, and longer under load.
     let is_new = voted_at.elapsed() < LEASE && heard.beat.is_some_and(|beat| beat.id == chosen);
     if is_heard && (claims || is_new || is_recent || !heard.has_answered) {
@@ -100,6 +105,15 @@ fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
         Leadership::Gone
     }
 }
+
+/// Whether any lane that this leader leads has had a commit within that time.
+fn commits_for(shared: &Shared, leader: &str, time: Duration) -> bool {
+    shared.copies().iter().any(|copy| {
+        copy.machine.progressed_at.lock().is_some_and(|at| at.elapsed() < time)
+            && copy.standing.lock().leader.as_deref() == Some(leader)
+    })
+}
+
 /// Whether this copy also misses its leader. It is a little quicker to agree than to campaign,
 /// because its last heartbeat may have come later than the candidate's.
 pub(super) fn supports_election(shared: &Shared, copy: &LaneCopy, candidate: RaftId) -> bool {

@@ -47,12 +47,14 @@ struct Watched {
 }
 
 /// What is known of one peer's copy of one lane.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Heard {
     pub silence: Duration,
     /// Whether the peer has answered on the present connection.
     pub has_answered: bool,
     pub beat: Option<Beat>,
+    /// How long its answers have lately taken.
+    pub round_trip: Duration,
 }
 
 impl Heartbeats {
@@ -81,11 +83,16 @@ impl Heartbeats {
             };
             watched.insert(name.to_owned(), peer);
             self.runtime.spawn(self.clone().watch(name.to_owned()));
-            return Heard { silence: Duration::ZERO, has_answered: false, beat: None };
+            return Heard::default();
         };
         peer.asked_about = Instant::now();
         let beat = peer.pulse.as_ref().and_then(|pulse| pulse.get(&lane)).copied();
-        Heard { silence: peer.silence, has_answered: peer.pulse.is_some(), beat }
+        Heard {
+            silence: peer.silence,
+            has_answered: peer.pulse.is_some(),
+            beat,
+            round_trip: peer.round_trip,
+        }
     }
 
     /// The peer's copy of the lane, if the peer is answering.

@@ -9,8 +9,8 @@ use ledgerline_security::{Socket, split};
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{Instant as _, ReadPolicy};
-use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::io::{AsyncRead, BufReader};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,7 @@ use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::FOR_HEARTBEATS;
-use crate::wire::{Channel, Errand, RaftMessage, Request, Response, View, frame};
+use crate::wire::{Channel, Errand, RaftMessage, Request, Response, View, digest_of, frame};
 use crate::{History, Lane};
 
 /// The most requests in progress on one connection. Further ones wait in its socket.
@@ -53,14 +53,23 @@ pub(super) async fn converse(shared: &Arc<Shared>, socket: Socket, purpose: u8) 
     }
 
     let first = frame::read(&mut reader).await?;
-    if let (_, Request::Read { lane, from, seen }) = first {
+    if let (_, request @ Request::Read { lane, .. }) = first {
         let Some(copy) = shared.copy(lane).filter(|copy| copy.raft().is_some()) else {
             return frame::write(&mut writer, &Response::Refused(not_held(shared, lane))).await;
         };
+        let requests = watch::Sender::new(request);
+        let listen = async {
+            while let (_, request @ Request::Read { .. }) =
+                frame::read::<(u64, _)>(&mut reader).await?
+            {
+                requests.send_replace(request);
+            }
+            Ok(())
+        };
         return tokio::select! {
-            ended = subscription::push(shared, &copy, &mut writer, from, seen) => ended,
+            ended = subscription::serve(shared, &copy, &mut writer, requests.subscribe()) => ended,
             () = copy.retired.cancelled() => Ok(()),
-            _ = reader.read_u8() => Ok(()),
+            ended = listen => ended,
         };
     }
     let (answers, mut queue) = mpsc::unbounded_channel();
@@ -226,7 +235,11 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             if terms.timeline.is_some_and(|checked| checked != timeline) {
                 return Err("the lane has resumed, and has yet to be checked".to_owned());
             }
-            commit(&copy, Command::Record(record, copy.salt())).await
+            let identity = (terms.sequence, digest_of(&record));
+            let raft = copy.raft().ok_or(NOT_LEADING)?.clone();
+            let command = Command::Record(record, copy.salt());
+            let commit = async move { raft.client_write(command).await.map(drop).map_err(text) };
+            copy.writers.commit_once(identity, commit).await
         }
         Request::Relay { lane, errand } => {
             let leader = held(lane)?.standing.lock().leader.clone();

@@ -5,57 +5,84 @@ use std::time::{Duration, Instant};
 
 use openraft::ReadPolicy;
 use tokio::io::AsyncWrite;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Shared;
 use super::copy::LaneCopy;
 use crate::raft::{LogId, end_of, record_of};
-use crate::wire::{Batch, Record, Response, frame};
+use crate::wire::{Batch, Content, Record, Request, Response, digest_of, frame, is_large};
 use crate::{Origin, ReadError};
 
 /// An empty batch this often tells the reader that the connection lives.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
-pub(super) async fn push(
+/// Goes by the reader's latest request, until that cannot be met.
+pub(super) async fn serve(
     shared: &Shared,
     copy: &LaneCopy,
     writer: &mut (impl AsyncWrite + Unpin),
-    from: u64,
-    seen: Option<(LogId, Origin)>,
+    mut requests: watch::Receiver<Request>,
 ) -> io::Result<()> {
+    loop {
+        if let Some(error) = push(shared, copy, writer, &mut requests).await? {
+            return frame::write(writer, &Response::Unreadable(error)).await;
+        }
+    }
+}
+
+/// Returns nothing once there is a newer request.
+async fn push(
+    shared: &Shared,
+    copy: &LaneCopy,
+    writer: &mut (impl AsyncWrite + Unpin),
+    requests: &mut watch::Receiver<Request>,
+) -> io::Result<Option<ReadError>> {
+    let Request::Read { from, seen, is_brief, .. } = *requests.borrow_and_update() else {
+        return Err(frame::invalid("a subscription takes only requests to read"));
+    };
     let mut commits = copy.machine.committed.subscribe();
     let (mut next, mut was_at_end, mut sent_at) = (from, false, Instant::now());
-    loop {
+    while !requests.has_changed().map_err(io::Error::other)? {
         let end = commits.borrow_and_update().end();
         let is_eager = planted!("readers-get-uncommitted-records");
         let end = if is_eager { end.max(end_of(copy.store.last())) } else { end };
         if let Some(error) = check(copy, next, end, seen.filter(|_| next == from)).await {
-            return frame::write(writer, &Response::Unreadable(error)).await;
+            return Ok(Some(error));
         }
-        let start = next.max(copy.store.snapshot_end());
+        let (sent_to, start) = (next, next.max(copy.store.snapshot_end()));
         if next < copy.store.first() {
             continue;
         }
         let entries = copy.store.read(start..end).await?;
         next = entries.last().map_or(next, |entry| end_of(Some(entry.log_id)));
         let records = entries.iter().filter_map(|entry| {
-            Some(Record { id: entry.log_id, bytes: record_of(&entry.payload)?.clone() })
+            let record = record_of(&entry.payload)?;
+            let content = match is_brief && is_large(record) {
+                true => Content::Digest(digest_of(record)),
+                false => Content::Whole(record.clone()),
+            };
+            Some(Record { id: entry.log_id, content })
         });
         let records: Vec<_> = records.collect();
         let of = |last: &Record| commits.borrow().history.origin_of(last.id.index as i64);
         let origin = records.last().and_then(of).unwrap_or_default();
         let at_end = is_current(shared, copy) && next.max(start) == copy.committed();
         if !entries.is_empty() || (at_end && !was_at_end) || sent_at.elapsed() >= KEEP_ALIVE {
-            let batch = Batch { records, origin, end: next, at_end };
+            let batch = Batch { records, origin, start: sent_to, end: next, at_end };
             frame::write(writer, &Response::Batch(batch)).await?;
             (was_at_end, sent_at) = (at_end, Instant::now());
         }
         if entries.is_empty() || next >= end {
             let is_idle = was_at_end && !(is_eager && end > 0);
             let limit = if is_idle { KEEP_ALIVE } else { shared.config.tuning.heartbeat };
-            _ = timeout(limit, commits.changed()).await;
+            tokio::select! {
+                _ = timeout(limit, commits.changed()) => {}
+                _ = requests.changed() => break,
+            }
         }
     }
+    Ok(None)
 }
 
 /// Whether this copy holds all that it has reason to think committed. A new leader knows what its

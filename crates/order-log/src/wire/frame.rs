@@ -24,7 +24,15 @@ pub(crate) fn encode(message: &impl Serialize, frames: &mut Frames) -> io::Resul
 pub(crate) async fn read<T: DeserializeOwned>(
     reader: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<T> {
-    let (bytes, head_bytes) = frames::read(reader, MAX_FRAME_BYTES, || ()).await?;
+    read_heeding(reader, || ()).await
+}
+
+/// Like [`read`], and calls `heard` whenever bytes arrive.
+pub(crate) async fn read_heeding<T: DeserializeOwned>(
+    reader: &mut (impl AsyncRead + Unpin),
+    heard: impl Fn(),
+) -> io::Result<T> {
+    let (bytes, head_bytes) = frames::read(reader, MAX_FRAME_BYTES, heard).await?;
     postcard::from_bytes(&bytes[..head_bytes]).map_err(invalid)
 }
 

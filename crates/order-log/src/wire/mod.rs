@@ -18,7 +18,9 @@ pub(crate) use link::{Channel, Failure, Link, Peers};
 use crate::raft::{
     Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, is_majority, record,
 };
-use crate::{History, Label, Lane, Member, Origin, Question, ReadError, ServerStatus};
+use crate::{
+    History, LARGE_RECORD_BYTES, Label, Lane, Member, Origin, Question, ReadError, ServerStatus,
+};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -62,11 +64,14 @@ pub(crate) enum Request {
         record: Bytes,
         terms: Terms,
     },
-    /// Turns the connection into a stream of [`Batch`]es. `seen` is the reader's last record.
+    /// Turns the connection into a stream of [`Batch`]es, or starts that stream anew. `seen` is the
+    /// reader's last record.
     Read {
         lane: Lane,
         from: u64,
         seen: Option<(LogId, Origin)>,
+        /// Large records are to come as their digests.
+        is_brief: bool,
     },
     Trim {
         lane: Lane,
@@ -154,6 +159,16 @@ pub(crate) struct Terms {
     pub may_use_reserve: bool,
     /// It is refused if the lane is in another timeline than this.
     pub timeline: Option<u64>,
+    /// It is not appended again if the leader has just had it under this sequence.
+    pub sequence: Sequence,
+}
+
+/// A record's place among those of one client's lane.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sequence {
+    /// Drawn at random.
+    pub writer: u64,
+    pub number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,6 +233,8 @@ pub(crate) enum Response {
     Unsafe(String),
     Label(Label),
     Ruling(String),
+    /// The record is committed, from an earlier request.
+    Repeated,
 }
 
 /// A server's answer to a heartbeat. One serves all its lanes.
@@ -269,12 +286,13 @@ impl Report {
     }
 }
 
-/// The committed records of a stretch of offsets, which begins where the last batch ended.
+/// The committed records from offset `start` up to `end`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
     /// Where the last record came from.
     pub origin: Origin,
+    pub start: u64,
     pub end: u64,
     pub at_end: bool,
 }
@@ -282,8 +300,25 @@ pub(crate) struct Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub id: LogId,
-    #[serde(with = "record")]
-    pub bytes: Bytes,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Whole(#[serde(with = "record")] Bytes),
+    Digest(Digest),
+}
+
+/// Stands for a record's bytes.
+pub(crate) type Digest = u128;
+
+pub(crate) fn digest_of(record: &[u8]) -> Digest {
+    xxhash_rust::xxh3::xxh3_128(record)
+}
+
+/// Whether a record is worth replacing with its digest.
+pub(crate) fn is_large(record: &[u8]) -> bool {
+    record.len() >= LARGE_RECORD_BYTES
 }
 
 /// What a client needs to know of a server.

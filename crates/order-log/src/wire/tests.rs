@@ -51,7 +51,12 @@ fn samples() -> Vec<Vec<u8>> {
         .map(|message| Request::Raft { lane: 1, creation: 3, to: 2, message })
         .chain([
             Request::Append { lane: 1, record: record.clone(), terms: Terms::default() },
-            Request::Read { lane: 1, from: 3, seen: Some((id(1, 2), Origin::default())) },
+            Request::Read {
+                lane: 1,
+                from: 3,
+                seen: Some((id(1, 2), Origin::default())),
+                is_brief: true,
+            },
             Request::Create { lane: 0, lanes: 1, members: members.clone(), absent: Vec::new() },
         ]);
     let beat = Beat {
@@ -62,14 +67,18 @@ fn samples() -> Vec<Vec<u8>> {
         delay_ms: 1,
         is_full: true,
     };
-    let records = vec![Record { id: id(1, 2), bytes: record }];
+    let records = vec![
+        Record { id: id(1, 2), content: Content::Whole(record) },
+        Record { id: id(1, 3), content: Content::Digest(9) },
+    ];
     let responses = [
         Response::Pulse(Pulse::from([(0, beat)])),
         Response::Conflict(id(1, 2), Some(vec![id(1, 1)])),
         Response::Batch(Batch {
             records,
             origin: crate::Origin { timeline: 7, leader: 8 },
-            end: 3,
+            start: 2,
+            end: 4,
             at_end: true,
         }),
         Response::View(View {

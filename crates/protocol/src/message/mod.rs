@@ -311,6 +311,8 @@ pub enum Message {
     ProduceWithdrawal(LaneId, Vec<u64>),
     /// The sender is about to stop, and wants every lane to hold this back.
     Leaving(Hold),
+    /// From a shell to its siblings' shells: it is appending this record to the order log. No engine sends or sees it.
+    Record(LaneId, #[serde(with = "sliced")] Bytes),
 }
 
 /// What lanes leave out of their batches while a stopping node waits for its checkpoint.

@@ -42,6 +42,7 @@ pub struct Metrics {
     rejections: Family<[(&'static str, String); 2], Counter>,
     rejected_events: Counter,
     state_syncs: Counter,
+    repeated_log_bytes: Counter,
     later_slices: Counter,
     look_up_rounds: Counter,
     unplanned_epochs: Counter,
@@ -99,6 +100,8 @@ impl Metrics {
             events: none_yet, "Events of this shard's lanes that got a result";
             rejected_events: Counter::<u64>::default(), "Those of them that were rejected";
             state_syncs: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
+            repeated_log_bytes: Counter::<u64>::default(),
+                "Bytes of batches, before compression, that this shard's lanes hold in vain, as second copies or rivals";
             later_slices: Counter::<u64>::default(),
                 "Times that this shard lent rows again within an epoch, which was too large for one slice";
             look_up_rounds: Counter::<u64>::default(),
@@ -116,6 +119,7 @@ impl Metrics {
     }
 
     pub(crate) fn record_epoch(&self, trace: &Trace) {
+        self.repeated_log_bytes.inc_by(trace.skipped_bytes);
         self.later_slices.inc_by(trace.later_slices.into());
         self.look_up_rounds.inc_by(trace.rounds.into());
         self.unplanned_epochs.inc_by(trace.has_undeclared.into());

@@ -31,11 +31,12 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{Deposition, patiently};
 use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
-use ledgerline_order_log::{Client, ClockReadings};
+use ledgerline_order_log::{Client, ClockReadings, LARGE_RECORD_BYTES};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
 pub use ledgerline_support::packing::{Packer, Unpacker};
-use ledgerline_support::{Alert, CaughtUp, Tasks};
-use tokio::sync::{Mutex, mpsc, watch};
+use ledgerline_support::{Alert, Bulletins, CaughtUp, Tasks};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Mutex, broadcast, mpsc, watch};
 
 pub use self::arbiter::ArbiterStore;
 pub(crate) use self::halted::HaltedLog;
@@ -155,7 +156,7 @@ impl OrderLog {
                 if !own.only_replays {
                     store_moves::claim(&appender, id, &own.checkpoint_store, mark).await?;
                 }
-                append_packed(appender, id, batches).await
+                append_packed(appender, id, batches, &own.bulletins).await
             });
             let reader =
                 Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
@@ -163,6 +164,7 @@ impl OrderLog {
             (id, Lane { appends, reads, taken: watch::Sender::default() })
         });
         let lanes = lanes.collect();
+        tasks.spawn(expect_records(client.clone(), setup.bulletins.siblings_records.subscribe()));
         let retired = watch::Sender::default();
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
@@ -294,16 +296,40 @@ impl OrderLog {
 }
 
 /// Compresses off the engine's thread, and keeps the batches in order.
+///
+/// Siblings get each large record from here. A few log servers serve all nodes, so their network is the
+/// first to fill.
 async fn append_packed(
     client: Client,
     lane: LaneId,
     mut batches: mpsc::Receiver<Bytes>,
+    bulletins: &Bulletins,
 ) -> Result<()> {
     let mut packer = Packer::default();
     while let Some(batch) = batches.recv().await {
-        client.append(lane.0, packer.pack(&batch));
+        let record = packer.pack(&batch);
+        if client.is_under_way(lane.0, &record) {
+            continue;
+        }
+        if record.len() >= LARGE_RECORD_BYTES {
+            _ = bulletins.own_records.send((lane, record.clone()));
+        }
+        client.append(lane.0, record);
     }
     Ok(())
+}
+
+async fn expect_records(
+    client: Client,
+    mut records: broadcast::Receiver<(LaneId, Bytes)>,
+) -> Result<()> {
+    loop {
+        match records.recv().await {
+            Ok((lane, record)) => client.expect(lane.0, record),
+            Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => return Ok(()),
+        }
+    }
 }
 
 /// Only a checkpoint makes room in a full log, and its batch must follow those that are under way. So

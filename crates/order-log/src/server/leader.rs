@@ -13,9 +13,9 @@ use crate::raft::{LeaderId, RaftId, Types, end_of, voters};
 
 /// A leader is slow if its disk and network take this much longer than four times a follower's.
 const SLOW_MARGIN_MS: u32 = 20;
-/// A leader hands over only after being slow for this long, because a handover stalls the lane for
-/// two round trips and an fsync.
-const SLOW_FOR: Duration = Duration::from_millis(300);
+/// A leader hands over only after being slow for this many election timeouts, because a handover
+/// stalls the lane for two round trips and an fsync.
+const SLOW_FOR_TIMEOUTS: u32 = 6;
 const FIRST_CHOICE_HEALTHY_FOR: Duration = Duration::from_secs(5);
 /// However slow all servers are, a lane changes hands no more often than this.
 const SHORTEST_TENURE: Duration = Duration::from_secs(2);
@@ -92,7 +92,8 @@ impl Leader {
         let first_choice = successors.iter().find(|successor| {
             successor.rank == Some(0) && successor.delay_ms <= 2 * delay_ms + SLOW_MARGIN_MS / 2
         });
-        let was_slow = has_lasted(&mut self.slow_since, is_slow, SLOW_FOR);
+        let slow_for = shared.config.tuning.election_timeout * SLOW_FOR_TIMEOUTS;
+        let was_slow = has_lasted(&mut self.slow_since, is_slow, slow_for);
         let since = &mut self.first_choice_healthy_since;
         let was_healthy = has_lasted(since, first_choice.is_some(), FIRST_CHOICE_HEALTHY_FOR);
 

@@ -7,12 +7,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::{A_WHILE, CLIENTS, Cluster, Load, Order, PATIENCE, Settings};
 
-/// With this, a busy test machine cannot be the cause of an election.
-fn patient() -> Settings {
+/// With this, a busy test machine cannot be the cause of an election, or of a handover.
+pub fn patient() -> Settings {
     Settings { election_timeout: Duration::from_secs(2), ..Settings::default() }
 }
 
-fn highest_term(status: &LogStatus) -> u64 {
+pub fn highest_term(status: &LogStatus) -> u64 {
     let answers = status.servers.iter().flat_map(|server| &server.status);
     answers.flat_map(|server| &server.lanes).map(|copy| copy.term).max().unwrap()
 }
@@ -54,8 +54,8 @@ async fn an_idle_log_replaces_a_leader_that_is_paused() {
 async fn a_follower_that_loses_sight_of_the_leader_does_not_depose_it() {
     let cluster = Cluster::created(3, 3, 1, patient()).await;
     let load = Load::start(&cluster).await;
+    let term = highest_term(&cluster.settled().await);
     let [leader, follower, _] = cluster.roles(0).await;
-    let term = highest_term(&cluster.whole().await);
     cluster.cut(leader, follower);
     sleep(2 * A_WHILE).await;
     load.progresses().await;
@@ -68,8 +68,8 @@ async fn a_follower_that_loses_sight_of_the_leader_does_not_depose_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_that_hears_the_leader_supports_no_election() {
     let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let term = highest_term(&cluster.settled().await);
     let [leader, follower, _] = cluster.roles(0).await;
-    let term = highest_term(&cluster.whole().await);
     cluster.cut(leader, follower);
     sleep(2 * A_WHILE).await;
     assert_eq!(highest_term(&cluster.client.status().await), term);
@@ -132,7 +132,7 @@ async fn a_reader_that_cannot_hear_the_leader_reads_from_a_follower() {
 async fn overload_on_slow_disks_causes_no_election_and_takes_bounded_memory() {
     let settings = Settings { segment_bytes: 16 << 20, ..patient() };
     let mut cluster = Cluster::created(3, 3, 1, settings).await;
-    let term = highest_term(&cluster.whole().await);
+    let term = highest_term(&cluster.settled().await);
     (0..3).for_each(|server| cluster.order(server, Order::SyncMillis(3000)));
     let clients = [(); 8].map(|()| cluster.new_client());
     for number in 0..800u32 {

@@ -18,3 +18,4 @@ mod restarts;
 mod seeded;
 mod speed;
 mod strangers;
+mod traffic;

@@ -12,7 +12,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_order_log::{Client, ClientConfig, Lane, LogStatus, Member, Plan, Role, notes_path};
+use ledgerline_order_log::{
+    Client, ClientConfig, Lane, LogStatus, Member, Plan, Role, ServerStatus, notes_path,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -244,6 +246,11 @@ impl Cluster {
         self.conditions.send_modify(|now| _ = now.delay.insert(server, delay));
     }
 
+    /// What has passed since the last healing, from all others.
+    pub fn bytes_sent_to(&self, receiver: usize) -> usize {
+        self.conditions.borrow().received_bytes.lock().get(&receiver).copied().unwrap_or(0)
+    }
+
     pub fn heal(&self) {
         self.conditions.send_replace(Conditions::default());
     }
@@ -263,6 +270,19 @@ impl Cluster {
 
     pub async fn whole(&self) -> LogStatus {
         self.until("every lane has a leader and all its members", is_whole).await
+    }
+
+    /// Likewise, and no lane has yet to be handed back to its first choice of a leader.
+    pub async fn settled(&self) -> LogStatus {
+        let leads_elsewhere = |server: &ServerStatus| {
+            let mut led = server.lanes.iter().filter(|copy| copy.role == Role::Leader);
+            led.any(|copy| copy.assigned[0].name != server.name)
+        };
+        let is_settled = |status: &LogStatus| {
+            let mut servers = status.servers.iter().flat_map(|server| &server.status);
+            is_whole(status) && !servers.any(leads_elsewhere)
+        };
+        self.until("every lane is led by its first choice", is_settled).await
     }
 
     pub async fn until_problem(&self, text: &str) {

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use libc::{c_int, sockaddr, sockaddr_in, socklen_t};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -41,6 +42,7 @@ pub struct Conditions {
     pub refused: BTreeSet<(usize, usize)>,
     /// Added to all that a server sends.
     pub delay: BTreeMap<usize, Duration>,
+    pub received_bytes: Mutex<BTreeMap<usize, usize>>,
 }
 
 pub async fn proxy(
@@ -97,6 +99,8 @@ async fn carry(
                 sleep_until(due).await;
             }
             _ = conditions.wait_for(|now| !now.cut.contains(&direction)).await;
+            *conditions.borrow().received_bytes.lock().entry(direction.1).or_default() +=
+                bytes.len();
             if writer.write_all(&bytes).await.is_err() {
                 return;
             }

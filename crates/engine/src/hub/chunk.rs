@@ -187,7 +187,8 @@ pub(super) fn declare(
             .for_each(|key| add_key(key, (&mut facts, &mut uses)));
         ends.push((transactions.len(), uses.len()));
     }
-    chunk.facts = Facts { transactions: ends.len(), keys: uses.len(), ..facts };
+    chunk.facts =
+        Facts { transactions: ends.len(), keys: uses.len(), bytes: transactions.len(), ..facts };
     (chunk.ends, chunk.uses) = (ends, uses);
     chunk.keys = keys.into_iter().map(Bytes::from).collect();
     (chunk.transactions, chunk.envelopes) = (transactions.into(), declarer.finish());

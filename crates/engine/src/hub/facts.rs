@@ -19,6 +19,8 @@ pub(super) struct Facts {
     pub transactions: usize,
     /// How many keys those declare.
     pub keys: usize,
+    /// Their size, which is about the most that the hub can be sent of them.
+    pub bytes: usize,
     /// The tables in which any of them has a scope, in which any has the whole table's, and in which any
     /// may write through that.
     pub scoped: TableSet,
@@ -49,6 +51,7 @@ impl Facts {
     pub fn join(&mut self, other: &Facts) {
         self.transactions += other.transactions;
         self.keys += other.keys;
+        self.bytes += other.bytes;
         self.has_undeclared |= other.has_undeclared;
         for (own, others) in self.table_sets_mut().into_iter().zip(other.table_sets()) {
             tables_in(others).for_each(|table| own.insert(table));
@@ -70,6 +73,7 @@ impl Facts {
         out.put_number(self.calendar.0);
         out.put_count(self.transactions);
         out.put_count(self.keys);
+        out.put_count(self.bytes);
         out.push(self.has_undeclared.into());
         for tables in self.table_sets() {
             out.put_bytes(&Vec::from_iter(tables_in(tables).map(|table| table.0)));
@@ -87,6 +91,7 @@ impl Facts {
         let transactions = reader.number::<u32>()? as usize;
         self.transactions += transactions;
         self.keys += reader.number::<u32>()? as usize;
+        self.bytes += reader.number::<u32>()? as usize;
         self.has_undeclared |= reader.flag()?;
         for tables in self.table_sets_mut() {
             reader.bytes()?.iter().for_each(|&table| tables.insert(TableId(table)));

@@ -55,19 +55,35 @@ impl Host {
         mail: &mut Mail,
         shard: &mut Shard,
     ) {
-        let (layout, this) = (shard.context.layout(), shard.context.shard().0);
-        let work = lanes.iter().map(|lane| name(facts.epoch, Step::Work, lane.0, this));
-        let supplies = layout.all_shards().map(|it| name(facts.epoch, Step::Supply, it.0, this));
         let duty = Duty {
             facts,
-            returns: vec![0; layout.shards.into()],
-            awaited: Some(mail.expect(work.chain(supplies), shard)),
+            returns: vec![0; shard.context.layout().shards.into()],
+            awaited: None,
             lanes,
             has_begun: false,
             paused: None,
             outcomes: BTreeMap::new(),
         };
         self.epochs.insert(facts.epoch, duty);
+        self.admit(mail, shard);
+    }
+
+    /// Waits for the work of as many epochs as it has room for. Each lane keeps within its own node's
+    /// memory, but all of them send here. What comes for a later epoch may be dropped, and asked for again.
+    fn admit(&mut self, mail: &mut Mail, shard: &mut Shard) {
+        let (this, mut bytes) = (shard.context.shard().0, 0);
+        for (&epoch, duty) in &mut self.epochs {
+            if !duty.has_begun && duty.awaited.is_none() {
+                let work = duty.lanes.iter().map(|lane| name(epoch, Step::Work, lane.0, this));
+                let shards = shard.context.layout().all_shards();
+                let supplies = shards.map(|it| name(epoch, Step::Supply, it.0, this));
+                duty.awaited = Some(mail.expect(work.chain(supplies), shard));
+            }
+            bytes += duty.facts.bytes;
+            if bytes > shard.context.settings().ahead_bytes {
+                break;
+            }
+        }
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {
@@ -179,6 +195,7 @@ impl Host {
         }
         let Some(run) = paused else {
             self.epochs.remove(&epoch);
+            self.admit(mail, shard);
             return Ok(());
         };
         duty.paused = Some((run, answers.iter().map(|name| ShardId(name.from)).collect()));

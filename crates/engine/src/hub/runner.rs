@@ -49,6 +49,8 @@ pub(super) struct Runner {
     read_share: usize,
     /// The size of the rows that it has been given.
     pub lent_bytes: usize,
+    /// And that of its events.
+    pub event_bytes: usize,
     /// A frame that has held more is not used again.
     spare_bytes: usize,
 }
@@ -90,6 +92,7 @@ impl Runner {
             read_bytes: 0,
             read_share: setup.layout.limits.read_bytes,
             lent_bytes: 0,
+            event_bytes: 0,
             spare_bytes: (setup.batch_share_bytes() / 4)
                 .max(4 * setup.layout.limits.small_row_bytes * facts.keys),
         }
@@ -139,6 +142,7 @@ impl Runner {
             Read { events, slots: None, keys: Vec::new(), search: None, may_miss: false };
         match transaction {
             Opened::Event(head, packed) => {
+                self.event_bytes += packed.len();
                 let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
                 return added.map_err(|_| Malformed("an event does not fit its stream or rows"));
             }
@@ -365,7 +369,8 @@ fn changed_row(frame: &mut Frame, key: &[u8]) -> Option<Option<Vec<u8>>> {
 
 impl Drop for Runner {
     fn drop(&mut self) {
-        let is_usual = self.lent_bytes + self.produced_bytes() <= self.spare_bytes;
+        let bytes = self.event_bytes.max(self.lent_bytes + self.produced_bytes());
+        let is_usual = bytes <= self.spare_bytes;
         let mut spares = self.spares.0.lock().unwrap_or_else(PoisonError::into_inner);
         if is_usual && spares.len() < MOST_SPARE_FRAMES {
             spares.extend(self.frame.take());

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline_checkpoints::{BuildStart, CheckpointStore, KnownBuilds, patiently};
 use ledgerline_engine::Stop;
-use ledgerline_protocol::{Build, Checkpoint, Claim};
+use ledgerline_protocol::{Build, Checkpoint, Claim, Epoch};
 use tokio::time::timeout;
 
 use super::start::Role;
@@ -36,7 +36,7 @@ impl Node {
         }
         match builds.refusal_of(start) {
             Some(reason) => Ok(Some(format!("at an earlier start, {reason}"))),
-            None => self.compare_samples((build, claim), role, store).await,
+            None => self.compare_samples((build, claim, checkpoint.epoch), role, store).await,
         }
     }
 
@@ -44,7 +44,7 @@ impl Node {
     /// wait while a build's replicas start again together, so a process does not compare a second time.
     async fn compare_samples(
         &self,
-        (own, claim): (Build, Claim),
+        succession @ (_, claim, _): (Build, Claim, Epoch),
         Role { identity, application, .. }: &Role<'_>,
         store: &CheckpointStore,
     ) -> Result<Option<String>> {
@@ -56,7 +56,7 @@ impl Node {
         let mut names = BTreeSet::from_iter(patiently(|| store.samplers()).await?);
         names.extend(identity.configuration.members.iter().map(|member| member.name.clone()));
         let changes =
-            names.iter().map(|name| change_of_logic(application, (own, claim), (store, name)));
+            names.iter().map(|name| change_of_logic(application, succession, (store, name)));
         let change = try_join_all(changes).await?.into_iter().flatten().next();
         *self.agrees_with.lock() = compared.filter(|_| change.is_none());
         Ok(change)

@@ -102,7 +102,7 @@ impl Node {
                     .samples
                     .adopt_all_but(members.map(|member| member.name.clone()).collect());
             }
-            self.gateway.samples.note_running(issuer.build, application.clone());
+            self.gateway.samples.note_running(issuer.build, application.clone(), checkpoint.epoch);
         }
         let (logs, topics_bytes) = (&self.gateway.topics, role.budget.topics_bytes());
         let upkeep = topics::Upkeep {

@@ -142,7 +142,7 @@ impl Sentry {
 
     /// A checkpoint is complete. Marking calls is slow, and ends once the ledger has moved on.
     pub fn note_complete(&self, checkpoint: Epoch) {
-        self.tenure.samples.save_soon();
+        self.tenure.samples.save_soon(checkpoint);
         if self.marks.as_ref().is_some_and(|(_, start)| checkpoint > *start) {
             self.is_marking.store(false, Relaxed);
         }

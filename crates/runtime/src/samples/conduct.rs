@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Conduct, Sample, patiently};
-use ledgerline_protocol::{Build, Claim};
+use ledgerline_protocol::{Build, Claim, Epoch};
 use ledgerline_support::STACK_BYTES;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -69,10 +69,22 @@ impl Trials {
     }
 }
 
+/// The samples up to a checkpoint. A later one is left to the replay, whose guard names it if this build
+/// crashes on it.
+pub(super) fn to_try(
+    mut samples: Vec<Sample>,
+    application: &Application,
+    checkpoint: Epoch,
+) -> Vec<Sample> {
+    let streams = application.streams().len();
+    samples.retain(|sample| usize::from(sample.stream.0) < streams && sample.epoch <= checkpoint);
+    samples
+}
+
 /// How this build differs from the one with the `claim` on the samples of one node, if it does.
 pub(crate) async fn change_of_logic(
     application: &Arc<Application>,
-    (own, claim): (Build, Claim),
+    (own, claim, checkpoint): (Build, Claim, Epoch),
     (store, node): (&CheckpointStore, &str),
 ) -> Result<Option<String>> {
     let version = application.version();
@@ -83,8 +95,7 @@ pub(crate) async fn change_of_logic(
     };
     let Some(Conduct { build, digests, .. }) = saved.filter(counts) else { return Ok(None) };
     let named = Build(build);
-    let mut samples = patiently(|| store.samples_of(node)).await?;
-    samples.retain(|sample| usize::from(sample.stream.0) < application.streams().len());
+    let samples = to_try(patiently(|| store.samples_of(node)).await?, application, checkpoint);
     let own = Trials::default().run(application, samples.clone()).await?;
     let basis = application.conduct_basis();
     let differs = |event: &KeptEvent| {

@@ -65,6 +65,8 @@ pub struct Samples {
     /// This build, and the version that its latest replica runs.
     running: Mutex<Option<(Build, Arc<Application>)>>,
     trials: Trials,
+    /// The newest checkpoint that it knows to be complete.
+    checkpoint: Mutex<Epoch>,
     /// The ledger's members, while the samples of all others are yet to be [adopted](adoption).
     adopts_all_but: Mutex<Option<Vec<String>>>,
 }
@@ -122,6 +124,7 @@ impl Samples {
             saver,
             running,
             trials,
+            checkpoint: Mutex::default(),
             adopts_all_but: Mutex::default(),
         }
     }
@@ -271,7 +274,8 @@ impl Samples {
     }
 
     /// A checkpoint is complete.
-    pub(crate) fn save_soon(&self) {
+    pub(crate) fn save_soon(&self, checkpoint: Epoch) {
+        *self.checkpoint.lock() = checkpoint;
         self.wanted.notify_one();
     }
 
@@ -288,9 +292,14 @@ impl Samples {
     }
 
     /// A replica is starting, and its build has not been refused.
-    pub(crate) fn note_running(&self, build: Build, application: Arc<Application>) {
+    pub(crate) fn note_running(
+        &self,
+        build: Build,
+        application: Arc<Application>,
+        checkpoint: Epoch,
+    ) {
         *self.running.lock() = Some((build, application));
-        self.save_soon();
+        self.save_soon(checkpoint);
     }
 
     /// This build has disagreed with the ledger, so its conduct must count for nothing.
@@ -316,8 +325,7 @@ impl Samples {
             }
             self.load(saver).await?;
         }
-        let mut samples = self.all();
-        samples.retain(|sample| usize::from(sample.stream.0) < application.streams().len());
+        let samples = conduct::to_try(self.all(), &application, *self.checkpoint.lock());
         let digests = self.trials.run(&application, samples).await?;
         let conduct = Conduct { build: build.0, version: application.version(), digests };
         let mut saver = self.saver.lock().await;

@@ -97,9 +97,12 @@ impl Slice {
     /// Whether it has the newest row of each of its epoch's shared and passed cells, and is small enough to keep.
     pub fn is_kept(&self, Setup { layout, .. }: &Setup) -> bool {
         let produced_bytes: usize = self.runners.iter().map(Runner::produced_bytes).sum();
+        let event_bytes: usize = self.runners.iter().map(|runner| runner.event_bytes).sum();
+        let most_bytes = layout.limits.kept_bytes(self.keys(), 1);
         matches!(self.homes, Homes::Cells(..))
             && self.missing_count == 0
-            && self.lent_bytes + produced_bytes <= layout.limits.kept_bytes(self.keys(), 1)
+            && self.lent_bytes + produced_bytes <= most_bytes
+            && event_bytes <= most_bytes.max(layout.limits.slice_bytes)
     }
 
     /// How many keys its transactions declare.

@@ -10,7 +10,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 ## The design
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka.
-- [hub](hub.md): the scheduler without a planner as it was built, what it measures, and what it lacks.
+- [hub](hub.md): the scheduler as it was built, what it measures, what deleting the planner showed, and what it lacks.
 - [hub-design](hub-design.md): the rules and interfaces of the next data path, in which private events run in their lane and the rest on a hub.
 - [results](results.md): storing results compact, what a receipt sums, and compressing nothing twice.
 - [where-the-time-goes](where-the-time-goes.md): each stage on 24 machines, beside the limit, and what the machines waited for.
@@ -281,6 +281,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 | jump | state sync |
 | strand | a further executor on the same shard, which replaced it |
 | data; guess; the short cut | payload; speculation; row forwarding |
+| planner; executor; row forwarding; relay | gone: the [hub](hub.md) replaced them |
 | desk; errand | gateway; dispatch |
 | tidying; holding | compaction and garbage collection; backpressure |
 

@@ -1,8 +1,8 @@
 # The hub, as it was built
 
 [hub-design](hub-design.md) has the rules. This entry says where the code departs from them, what was measured, and what is
-missing. The code is in `crates/engine/src/hub`. A layout chooses it with `scheduler = "hub"` under `[tuning]`, or with
-`serve --tune 'scheduler="hub"'`. The planner is still the default, as the two have yet to be timed on every load.
+missing. The code is in `crates/engine/src/hub`. It is the only scheduler. **`9b37729c` is the last commit with the planner,**
+and the options `--hub` and `scheduler` below are of that commit.
 
 ## The problem
 
@@ -98,22 +98,41 @@ The last run had a load of 75, and the others 130 to 140, so the rounds say more
 - With look-ups as calls, a slice ended when the hub had fetched many rows, which depends on what is in memory. A restarted node then saved the same rows
   with another sum of writes (`simulate 148 --one-node --scopes --hub`). Now a miss never ends such a slice, and the hub forgets what it has fetched instead.
 
-## The other suites, with the hub as the default for a moment
+## Deleting the planner
 
-| suite | result |
+The hub did 2,700,000 events/s at 7 µs where b4edeaf4 did 1,350,000 at 8.5 ([the timing](runs/first-timing-of-the-hub.md)), so the planner went.
+The engine had 27,253 lines with both, and about 21,600 without. **That misses the aim of fewer than b4edeaf4's 20,200.** A search for unused items
+found little more. The hub takes 5,100 lines and the rows 4,100.
+
+| what went with it | what is lost |
 | --- | --- |
-| `heavy`, embedded | 4 of 9 exceeded their memory at first. All pass since large rows are not kept for the window, fewer epochs are lent while rows are large, and little memory means fewer jobs at once. |
-| `poison`, embedded | 14 of 15. The other needs two events of one epoch to hang on two threads, which only the planner's executors ensure. |
-| `checks/old-ledgers` | Tallyway's archives of 0.2.0 and `61cd04c` pass. The run was cut short, and the other applications were not built. |
-| `heavy` and `poison` on clusters | not run |
+| relays, which only plans and loans used | The busiest node's messages in an epoch grew with the square root of the shards. Now they grow with the shards, and the simulation's test says only that. |
+| the threads that shared a step of the engine's thread | A table now moves into or out of memory on one thread. |
+| `Planning`, a batch's rules for plans | Nothing. An old batch's receipt is compared without its large reads, which the planner may have deferred otherwise. |
+| `events_per_executor`, `relay_above_shards` | They are still accepted, and stored layouts that have them still load. |
+
+### What the planner's tests found in the hub
+
+- **A replay could get less far than the first run,** which makes `poison reject` refuse. A run in one part ends its slice and answers, and then hangs in
+  the next. A replay in parts came to the held event first. An epoch with a held call now has no parts.
+- **A huge batch's events, envelopes and outcomes stayed in memory.** Each chunk's were under the batch's share, and too small for a file. They are now spilled together.
+- **A build could crash at every start without naming an event.** A private event runs while an earlier epoch is held, so its sample was saved before any checkpoint had it.
+  The next build tried that sample without a guard. Samples after the checkpoint are now left to the replay.
+
+### The hub's memory
+
+With 16 shards of 512 MiB and events of 100 shared keys of 1 KB, the hub's node took 799 MiB, and the planner's at most 330. Every lane kept within its own node's share,
+but the hub waited for, and loaded, the work of all open epochs. It also kept ten frames, whose bound counted rows and not events. Now the facts say how large an
+epoch's events are, the hub waits only for as many epochs as fit, and a frame with over 8 MiB of large events is not kept.
+
+### Planted bugs
+
+29 were in the deleted code. 15 are planted anew in the hub and the frame, and the hub already had the like of ten. Four have no counterpart, as nothing is postponed,
+re-encoded on its way or dealt to executors: `a-round-overtakes-an-append`, `forwarding-renews-a-row`, `a-shard-runs-only-one-executor` and `two-bins-share-an-executor`.
 
 ## What is missing
 
-- **Timing** on quiet machines, on all of `bench`'s loads, the statements example and TPC-C. Only that can say whether the planner goes.
-- **The hub's work is in memory whole.** The planner spills a batch's packed events beyond their share. Here only the bound on declared keys limits them.
+- **One epoch's work is in memory whole** at the hub. Only the bounds on declared keys and on batches limit it.
 - **Scopes are all shared,** and a table's written scope withholds all its named rows. So such an epoch has a serial round trip, and one thread.
-- **No relays.** Every lane sends every shard its keys, so messages grow with the square of the shards.
 - **Ranges have no home thread.** A row is read on one core and stored on another, and misses the cache twice. Waking the same thread for a range is the first thing to try.
 - **A checkpoint costs one round trip,** which matters when early checkpoints come several times a second.
-- To delete the planner, remove `planner`, `executor`, `groups.rs`, `threads.rs`, `scheduler.rs`, `sequencer/dispatch.rs`, the relays, and the files of `owner` but for
-  `rows`, `scans.rs` and `rounds::run_on`.

@@ -118,6 +118,7 @@ found little more. The hub takes 5,100 lines and the rows 4,100.
 - **A huge batch's events, envelopes and outcomes stayed in memory.** Each chunk's were under the batch's share, and too small for a file. They are now spilled together.
 - **A build could crash at every start without naming an event.** A private event runs while an earlier epoch is held, so its sample was saved before any checkpoint had it.
   The next build tried that sample without a guard. Samples after the checkpoint are now left to the replay.
+- **A shadow compares only what its shard runs.** A hot row's events all run on shard 0, so a canary elsewhere may never meet a change. It still matches every receipt before it answers.
 
 ### The hub's memory
 

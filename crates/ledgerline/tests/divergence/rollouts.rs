@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_local::{Service, TestLedger, shut_down};
+use ledgerline_protocol::Layout;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -111,6 +112,10 @@ impl Cluster {
     /// Adds until `deployed` disagrees, and returns the last request's number.
     fn add_until_refused(&self, mut deployed: Deployed, mut number: u64) -> u64 {
         wait_until("the build exits", || {
+            // A row that a recent epoch wrote stays on the hub. After these epochs any lane may run the event.
+            for _ in 0..Layout::default().lent_epochs {
+                let _ = self.ledger.nodes[3].request("GET", "/v1/tables/marks/rows/0", "");
+            }
             number += 1;
             self.add(number);
             deployed.has_exited()

@@ -52,7 +52,7 @@ impl Passage {
             let batch = batch.clone();
             context.spawn_guarded(epoch, urgency, move |setup, guard| {
                 let chunk = chunk::declare(setup, (&batch, &cut), guard)?;
-                Ok(Product::Declared(lane, index, chunk).into())
+                Ok(Product::Declared(lane, index, chunk.into()).into())
             });
         }
         let stage = Stage::Declaring(batch, chunks);

@@ -77,7 +77,7 @@ struct Duties {
 /// What a job has computed.
 pub(crate) enum Product {
     /// A lane's chunk, by its number.
-    Declared(LaneId, usize, chunk::Chunk),
+    Declared(LaneId, usize, Box<chunk::Chunk>),
     Ran(LaneId, usize, private::Ran),
     Ranges(Vec<owner::Travelling>),
     /// The hub's run is left for another thread to go on with.
@@ -175,7 +175,7 @@ impl Roles {
             Product::Declared(lane, index, chunk) => {
                 let batch = batch_of(epochs, epoch, lane);
                 return Ok(batch
-                    .handle_declared((index, chunk), mail, shard)?
+                    .handle_declared((index, *chunk), mail, shard)?
                     .map(|it| (lane, it)));
             }
             Product::Ran(lane, index, ran) => {

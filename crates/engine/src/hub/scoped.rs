@@ -1,4 +1,4 @@
-//! Applying events that have scopes, on what has been [looked up](super::look_ups) or by [calls](super::calls).
+//! Applying events that have scopes, on what has been [looked up](super::look_ups) or by [calls].
 
 use std::collections::BTreeMap;
 

@@ -189,7 +189,7 @@ impl Run {
     }
 
     /// Goes on after a round. There is an answer from each range that was asked, and if look-ups are
-    /// [calls](super::calls), the ranges themselves.
+    /// [calls], the ranges themselves.
     pub(super) fn resume(
         mut self: Box<Run>,
         (answers, ranges): (&[(usize, Bytes)], &[LentRange]),

@@ -12,7 +12,7 @@ and every command wanted its application before it read its arguments. Nodes and
 | Who links the compiler | The library; only the stock binary | The binary. PostgreSQL's parser costs a clean build about 200 CPU-seconds. |
 | Slots | Pack the declared keys' values with the event; find each key again | Find it again, among the engine's keys. The packed event is then only its arguments. |
 | Scans | A look-up a row; pages | 16 rows, and then 1,001 from the start, so that a statement stays within four look-ups. |
-| A repeated id | The engine's likeness of JSON members; the arguments' values | The values. The likeness takes zero for absent, and SQL does not take it for NULL. |
+| A repeated id | The engine's likeness of JSON members; the arguments' values | The values, [by name](bugs/sql-retry-after-a-change.md). The likeness takes zero for absent, and SQL does not take it for NULL. |
 | Indexes | Let the engine infer scopes; declare them all | The evaluator knows which entries a statement can move, so it promises to leave every other. |
 
 Each random program that runs beside PostgreSQL also runs in the engine's harness. Results, tables, records and timers must agree.

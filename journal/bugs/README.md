@@ -440,3 +440,5 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After a disaster just after a hotfix, no executable could take over](backup-runs-ahead-of-a-hotfix.md)
 - [Changed logic answered after the nodes were replaced, or the ledger was moved](changed-logic-passes-after-a-move.md)
 - [A lagging node hung up on batches that it had taken](a-lagging-node-hung-up-on-its-batches.md)
+- [After a change of the SQL, a retry was refused, and the opposite payment passed for one](sql-retry-after-a-change.md)
+- [An export did not load, a second bound was ignored, and a byte-order mark was refused](sql-exports-bounds-and-marks.md)

@@ -294,7 +294,7 @@ pub(crate) struct Query {
     pub gates: Vec<Expr>,
     pub filters: Vec<Expr>,
     /// Lower and upper bounds on the next key column, and whether each is inclusive.
-    pub bounds: [Option<(Expr, bool)>; 2],
+    pub bounds: [Vec<(Expr, bool)>; 2],
     pub descending: bool,
     pub limit: Option<Expr>,
     pub list: List,

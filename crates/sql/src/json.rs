@@ -24,6 +24,9 @@ pub(crate) fn read_event<'a>(
         return Err(Stop::TOO_LARGE.into());
     }
     let text = str::from_utf8(json).map_err(|_| Refusal::malformed("the event is not UTF-8"))?;
+    if text.starts_with('\u{feff}') {
+        return Err(Refusal::malformed("the event begins with a UTF-8 byte-order mark"));
+    }
     let mut reader = JsonReader { text, at: 0, arena };
     let values = reader.object(inputs, 1).map_err(|refusal| *refusal)?;
     if reader.peek().is_some() { Err(*reader.unexpected()) } else { Ok(values) }

@@ -41,6 +41,16 @@ pub(super) enum Resemblance {
     Other,
 }
 
+/// What a likeness has beside its digest.
+#[derive(Clone, Copy)]
+pub(super) enum Listed<'a> {
+    /// No other event is [alike](Resemblance::Alike).
+    Nothing,
+    Members {
+        key: Option<&'a [u8]>,
+    },
+}
+
 /// The digests of one event.
 #[derive(Clone, Copy)]
 pub(crate) struct Likeness<'a> {
@@ -55,7 +65,7 @@ impl<'a> Likeness<'a> {
     const MARK: u8 = 6;
 
     /// Appends what [`Likeness::read`] reads.
-    pub(super) fn write(value: &[u8], packed: &[u8], key: Option<&[u8]>, out: &mut Vec<u8>) {
+    pub(super) fn write(value: &[u8], packed: &[u8], listed: Listed, out: &mut Vec<u8>) {
         out.push(Self::MARK);
         let start = out.len();
         short::append_array(out, [0; 9]);
@@ -73,10 +83,10 @@ impl<'a> Likeness<'a> {
                 }
             })
         });
-        if count > MOST_MEMBERS || values.is_none() {
+        if count > MOST_MEMBERS || values.is_none() || matches!(listed, Listed::Nothing) {
             out.truncate(start + 9);
         }
-        if let Some(key) = key {
+        if let Listed::Members { key: Some(key) } = listed {
             out.extend(member_digest(KEY_NAME, xxh3_64(key)));
         }
         let count = (out.len() - start - 9) / size_of::<MemberDigest>();

@@ -1,6 +1,7 @@
 //! Posting events. A single event is a batch of one, and a batch travels as one request: its lines
 //! are never parsed or waited for separately here.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -161,7 +162,7 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     let stream = find_stream(api, stream).await?;
     let Idempotency { key, sent_ms } = Idempotency::read(&head.headers)?;
     check_content_type(&head.headers, &body)?;
-    let (content_type, ranges) = match route {
+    let (content_type, mut ranges) = match route {
         Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
         Route::Batch => {
             let application = api.gateway.application().await?;
@@ -172,6 +173,15 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     };
     if ranges.is_empty() {
         return Ok(answer(content_type, room, Vec::new()));
+    }
+    // An editor may have put the mark there. A Rust application's codec deals with it itself.
+    let is_marked = |event: &Range<usize>| {
+        let unmarked = body[event.clone()].strip_prefix("\u{feff}".as_bytes());
+        unmarked.is_some_and(|json| json.trim_ascii_start().starts_with(b"{"))
+    };
+    if ranges.iter().any(is_marked) && api.gateway.application().await?.sql().is_some() {
+        let marked = ranges.iter_mut().filter(|event| is_marked(event));
+        marked.for_each(|event| event.start += '\u{feff}'.len_utf8());
     }
     let metadata = metadata::read(&head.headers, ranges.len(), body.len())?;
     room.grow(ranges.len() * (EVENT_BYTES + metadata.len()))?;

@@ -43,6 +43,7 @@ pub fn compile(text: &str) -> Result<Program, Diagnostic> {
     if text.len() > MAX_FILE_BYTES {
         return Err(mistake!(Unsupported, "shorten the file to 1 MiB").at(1));
     }
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     std::thread::scope(|threads| {
         let compiler = std::thread::Builder::new().stack_size(STACK_BYTES);
         let compiler = compiler.spawn_scoped(threads, || Catalog::default().load(text));

@@ -160,7 +160,7 @@ impl<'c> Translator<'c> {
             let condition = conditions.remove(position.expect("it is equated"));
             key.extend(constraint(&condition, row).map(|found| found.2.clone()));
         }
-        let mut bounds = [None, None];
+        let mut bounds = [Vec::new(), Vec::new()];
         for (column, comparison, value) in
             conditions.iter().filter_map(|condition| constraint(condition, row))
         {
@@ -169,9 +169,8 @@ impl<'c> Translator<'c> {
                 && comparison != Comparison::NotEqual
             {
                 let side = usize::from(matches!(comparison, Comparison::Less | Comparison::AtMost));
-                bounds[side].get_or_insert_with(|| {
-                    (value.clone(), matches!(comparison, Comparison::AtLeast | Comparison::AtMost))
-                });
+                let is_inclusive = matches!(comparison, Comparison::AtLeast | Comparison::AtMost);
+                bounds[side].push((value.clone(), is_inclusive));
             }
         }
         let (filters, gates) = conditions.into_iter().partition(|condition| condition.reads(row));

@@ -135,9 +135,13 @@ impl StreamLogic for SqlLogic {
     }
 
     fn sameness(&self, value: &[u8]) -> Option<Vec<u8>> {
-        let mut bytes = b"sql:".to_vec();
-        packed::pack_by_value(self.parse(value, &Arena::default()).ok()?.values, &mut bytes);
-        Some(bytes)
+        WORKSPACE.with_borrow_mut(|(arena, _)| {
+            arena.reset();
+            let mut bytes = b"sql:".to_vec();
+            let arguments = self.parse(value, arena).ok()?.values;
+            packed::pack_by_value(&self.stream.inputs, arguments, arena, &mut bytes);
+            Some(bytes)
+        })
     }
 
     fn runner(&self) -> Box<dyn StreamRunner> {

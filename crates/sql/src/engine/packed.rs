@@ -2,8 +2,9 @@
 //! stored form, so that the executor need not parse JSON or check domains again.
 
 use ledgerline_api::erased::{append_stored, take_stored};
+use smallvec::SmallVec;
 
-use crate::{Arena, Row, Value};
+use crate::{Arena, Column, Kind, Row, Type, Value, run};
 
 const NULL: u8 = 0;
 const BOOL: u8 = 1;
@@ -71,21 +72,46 @@ pub(super) fn unpack<'a>(bytes: &mut &'a [u8], arena: &'a Arena) -> Option<Row<'
 }
 
 /// Appends bytes that two events share only if their arguments are equal in value, as `1.0` and `1.00` are.
-/// The rows that remember ids hash these, so they never change.
-pub(super) fn pack_by_value(values: &[Value], out: &mut Vec<u8>) {
-    append_stored(&values.len(), out);
-    for value in values {
-        match value {
-            Value::Row(items) | Value::Array(items) => {
-                out.push(ROW);
-                pack_by_value(items, out);
-            }
-            Value::Numeric(_, scale) | Value::LongNumeric(_, scale) => {
-                let text = value.to_string();
-                let shortest = text.trim_end_matches('0').trim_end_matches('.');
-                append_stored(&(NUMERIC, if *scale == 0 { &text } else { shortest }), out);
-            }
-            _ => pack(std::slice::from_ref(value), out),
+/// A retry may meet another version, so they depend on no parameter's place or type, and leave out an
+/// argument that is its default. The rows that remember ids hash these, so they never change.
+pub(super) fn pack_by_value(fields: &[Column], values: Row, arena: &Arena, out: &mut Vec<u8>) {
+    let mut named = SmallVec::<[_; 16]>::from_iter(fields.iter().zip(values));
+    named.sort_unstable_by_key(|(field, _)| &field.name);
+    for (field, value) in named {
+        let start = out.len();
+        append_stored(&(TEXT, &field.name), out);
+        let value_start = out.len();
+        append_by_value(value, &field.ty, arena, out);
+        let end = out.len();
+        let default = field.default.as_ref().map(|default| run::evaluate(default, &mut [], arena));
+        append_by_value(
+            &default.and_then(Result::ok).unwrap_or(Value::Null),
+            &field.ty,
+            arena,
+            out,
+        );
+        out.truncate(if out[value_start..end] == out[end..] { start } else { end });
+    }
+    out.push(NULL);
+}
+
+fn append_by_value(value: &Value, ty: &Type, arena: &Arena, out: &mut Vec<u8>) {
+    match (value, &ty.kind) {
+        (Value::Null, _) => out.push(NULL),
+        (Value::Row(values), Kind::Row(composite)) => {
+            out.push(ROW);
+            pack_by_value(&composite.fields, values, arena, out);
         }
+        (Value::Array(elements), Kind::Array(element)) => {
+            append_stored(&(ARRAY, elements.len()), out);
+            elements.iter().for_each(|value| append_by_value(value, element, arena, out));
+        }
+        (Value::Text(text), _) => append_stored(&(TEXT, text), out),
+        (Value::Int(value), _) => append_stored(&(TEXT, itoa::Buffer::new().format(*value)), out),
+        (Value::Numeric(_, 1..) | Value::LongNumeric(_, 1..), _) => {
+            let text = value.to_string();
+            append_stored(&(TEXT, text.trim_end_matches('0').trim_end_matches('.')), out);
+        }
+        _ => append_stored(&(TEXT, value.to_string()), out),
     }
 }

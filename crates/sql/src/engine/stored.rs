@@ -118,6 +118,8 @@ fn column(name: &'static str, ty: &'static Type, nullable: bool) -> erased::Colu
 
 fn check_value<'a>(value: Value<'a>, ty: &'a Type, arena: &'a Arena) -> Ran<'a, ()> {
     match (value, &ty.kind) {
+        // As in PostgreSQL, a field that was never assigned is NULL, and may be stored, whatever its domain.
+        (Value::Null, _) => return Ok(()),
         (Value::Int(value), Kind::Integer) if i32::try_from(value).is_err() => {
             return Err(Stop("the range of integer"));
         }

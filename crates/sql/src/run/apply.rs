@@ -1,6 +1,7 @@
 //! Statements on tables, with PostgreSQL's order of checks: `NOT NULL`, then `CHECK`s by name, then
 //! the primary key, then unique indexes, all at each write.
 
+use std::cmp::Ordering;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
@@ -93,13 +94,22 @@ impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
             Access::Index(index) => Some(index),
         };
         let mut bounds = [Bound::Unbounded; 2];
-        for (bound, written) in bounds.iter_mut().zip(&query.bounds) {
-            let Some((expr, is_inclusive)) = written else { continue };
-            *bound = match self.value(expr, frame)? {
-                Value::Null => return Ok(0),
-                value if *is_inclusive => Bound::Included(value),
-                value => Bound::Excluded(value),
-            };
+        for (side, inward) in [Ordering::Greater, Ordering::Less].into_iter().enumerate() {
+            for (expr, is_inclusive) in &query.bounds[side] {
+                let value = self.value(expr, frame)?;
+                if value.is_null() {
+                    return Ok(0);
+                }
+                let is_tighter = match bounds[side] {
+                    Bound::Unbounded => true,
+                    Bound::Included(held) => value.compare(&held) != Some(inward.reverse()),
+                    Bound::Excluded(held) => value.compare(&held) == Some(inward),
+                };
+                if is_tighter {
+                    bounds[side] =
+                        if *is_inclusive { Bound::Included(value) } else { Bound::Excluded(value) };
+                }
+            }
         }
         let scan =
             Scan { table: query.table, index, prefix: key, bounds, descending: query.descending };

@@ -292,3 +292,84 @@ fn an_author_is_told_which_streams_take_scopes() {
         "{end_hold}"
     );
 }
+
+#[test]
+fn a_retry_is_a_repeat_after_the_parameters_have_changed() {
+    let application = |parameters: &str| {
+        harness(&format!(
+            "CREATE PROCEDURE pay(_id text, {parameters}) LANGUAGE plpgsql AS $$ BEGIN NULL; END $$;
+             CALL ledgerline.stream('pay', once_per_id => '24 hours');"
+        ))
+    };
+    let payment = json!({"id": "a", "from": 1, "to": 2, "amount": 5, "note": "rent"});
+    let mut first = application("_from bigint, _to bigint, _amount bigint");
+    first.send("pay", payment.to_string());
+    let with = |changes: Json| {
+        let mut event = payment.clone();
+        event.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        event.to_string()
+    };
+    // An unread member may differ too, unless the change is to which members are read.
+    for (parameters, retry) in [
+        ("_from bigint, _to bigint, _amount bigint, _memo text DEFAULT ''", json!({"try": 2})),
+        ("_from bigint, _to bigint, _amount numeric", json!({"try": 2, "amount": "5.00"})),
+        ("_to bigint, _from bigint, _amount bigint", json!({"try": 2})),
+        ("_from bigint, _to bigint, _amount bigint, _note text", json!({})),
+        ("_from bigint, _to bigint", json!({})),
+    ] {
+        let mut changed = application(parameters);
+        changed.load_csv("pay_outcomes", &first.to_csv("pay_outcomes")).unwrap();
+        for same in [payment.to_string(), with(retry)] {
+            let repeat = json!({"id": "a", "status": "applied", "repeat": true});
+            assert_eq!(changed.send("pay", same), repeat, "{parameters}");
+        }
+        let opposite = changed.send("pay", with(json!({"from": 2, "to": 1})));
+        assert_eq!(opposite["reason"], "id_reused", "{parameters}");
+    }
+}
+
+#[test]
+fn every_bound_narrows_a_scan() {
+    let text = "
+        CREATE TABLE t (g bigint, k integer, PRIMARY KEY (g, k));
+        CALL ledgerline.ordered('t');
+        CREATE PROCEDURE fill() LANGUAGE plpgsql AS $$
+        BEGIN FOR i IN 1..1001 LOOP INSERT INTO t VALUES (1, i); END LOOP; END $$;
+        CREATE PROCEDURE tally(_a integer, _b numeric, OUT _above bigint, OUT _below bigint) LANGUAGE plpgsql AS $$
+        BEGIN
+            SELECT count(*) INTO _above FROM t WHERE g = 1 AND k >= _a AND k > _b;
+            SELECT count(*) INTO _below FROM t WHERE g = 1 AND k <= 1002 - _a AND k < 1002 - _b;
+        END $$;
+        CALL ledgerline.stream('fill');
+        CALL ledgerline.stream('tally');";
+    let tallies = [(0, 900), (900, 0), (1, 1)].map(|(a, b)| json!({"a": a, "b": b}));
+    let events = tallies.iter().map(|event| ("tally", event.to_string()));
+    let results = compare(text, &Vec::from_iter([("fill", "{}".into())].into_iter().chain(events)));
+    for (result, count) in results[1..].iter().zip([101, 102, 1000]) {
+        assert_eq!(*result, json!({"status": "applied", "above": count, "below": count}));
+    }
+}
+
+#[test]
+fn a_field_that_was_never_assigned_loads_whatever_its_domain_says() {
+    let text = "
+        CREATE DOMAIN code AS text CHECK (VALUE IS NOT NULL);
+        CREATE TYPE address AS (country code);
+        CREATE TABLE t (k integer PRIMARY KEY, country code, v address);
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$
+        DECLARE unset address; BEGIN INSERT INTO t VALUES (1, unset.country, ROW(unset.country)); END $$;
+        CALL ledgerline.stream('p');";
+    let mut first = harness(text);
+    assert_eq!(first.send("p", "{}")["status"], "applied");
+    let mut second = harness(text);
+    second.load_csv("t", &first.to_csv("t")).unwrap();
+    assert_eq!(second.to_csv("t"), first.to_csv("t"));
+}
+
+#[test]
+fn a_file_may_begin_with_a_byte_order_mark() {
+    assert_eq!(
+        compile(&format!("\u{feff}{BANK}")).unwrap().streams.len(),
+        compile(BANK).unwrap().streams.len()
+    );
+}

@@ -101,8 +101,10 @@ impl<'a> ParquetFile<'a> {
         let (file, path) = (open(&part.path)?, part.path.display());
         let about = file.metadata().file_metadata();
         let fields = about.schema().get_fields().iter();
-        let names =
-            fields.map(|field| Some(field.name()).filter(|it| !it.starts_with(PANDAS_INDEX)));
+        let is_column = |name: &&str| {
+            !name.starts_with(PANDAS_INDEX) || table.columns().iter().any(|own| own.name == *name)
+        };
+        let names = fields.map(|field| Some(field.name()).filter(is_column));
         let mut names = Vec::from_iter(names);
         let is_lacking = |range: &RangeIndex| {
             let is_it = |name: &str| name.eq_ignore_ascii_case(&range.name);

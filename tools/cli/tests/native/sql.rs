@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 
 use crate::stage::{CONFIG, PATIENCE, Site, json as parse, wait_until};
 
-/// Has a column of every type, and a table with nothing but a key.
+/// Has a column of every type, and a table with nothing but a key, which is named as pandas names an index.
 const KINDS: &str = "
 CREATE TABLE kinds (
     flag boolean, n integer, id uuid PRIMARY KEY, note text, at timestamptz, best leg, legs leg[], tags text[]
 );
-CREATE TABLE seen (id uuid PRIMARY KEY);
+CREATE TABLE seen (__index_level_0__ uuid PRIMARY KEY);
 CREATE PROCEDURE keep(_id uuid, _legs leg[], _note text DEFAULT NULL) LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO kinds VALUES (true, -1, _id, _note, '2027-01-08T15:04:05Z', _legs[1], _legs, ARRAY[_note, 'x']);
@@ -169,6 +169,13 @@ fn an_embedded_ledger_serves_every_interface_and_keeps_its_text() {
         json!({"id": "00000000-0000-0000-0000-000000000002", "flag": true, "n": -1, "note": null,
                "at": "2027-01-08T15:04:05Z", "best": null, "legs": [], "tags": [null, "x"]})
     );
+
+    for (route, body) in [("events", "\u{feff}{}"), ("batch", "\u{feff}{}\n{}\n")] {
+        let url = format!("http://{}/v1/streams/keep/{route}", bank.0);
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let results = http.post(url).body(body).send().unwrap().text().unwrap();
+        assert!(results.lines().all(|line| line.contains("id is missing")), "{results}");
+    }
 
     assert!(site.kcat("-P -t open_account", r#"{"account":3,"email":"cy@x","deposit":7}"#).0);
     let has = |topic, wanted: &str| {

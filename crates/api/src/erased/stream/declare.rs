@@ -3,7 +3,7 @@
 use std::fmt::{Display, Write};
 
 use super::StreamSchema;
-use crate::erased::likeness::Likeness;
+use crate::erased::likeness::{Likeness, Listed};
 use crate::erased::once::{self, Undeclarable};
 use crate::erased::timers::{Firing, Serial, Trigger};
 use crate::erased::{
@@ -96,13 +96,13 @@ impl Declaration {
     }
 
     /// Puts the event's likeness behind its packed keys. `repacked` is the event, if a rejection has its place.
-    fn add_likeness(&mut self, value: &[u8], repacked: Option<&[u8]>, key: Option<&[u8]>) {
+    fn add_likeness(&mut self, value: &[u8], repacked: Option<&[u8]>, listed: Listed) {
         let mut rest = PackedKeys(&self.packed);
         rest.take_likeness();
         let place = self.packed.len() - rest.0.len();
         let event = repacked.or(rest.into_event()).unwrap_or(value);
         self.likeness.clear();
-        Likeness::write(value, event, key, &mut self.likeness);
+        Likeness::write(value, event, listed, &mut self.likeness);
         self.likeness.extend_from_slice(&self.packed[place..]);
         self.packed.truncate(place);
         self.packed.extend_from_slice(&self.likeness);
@@ -228,8 +228,11 @@ impl StreamSchema {
         let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
         if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
             match self.logic.sameness(value) {
-                Some(same) => out.add_likeness(&same, Some(&same), None),
-                None => out.add_likeness(value, repacked.as_deref(), record.key_unseen()),
+                Some(same) => out.add_likeness(value, Some(&same), Listed::Nothing),
+                None => {
+                    let listed = Listed::Members { key: record.key_unseen() };
+                    out.add_likeness(value, repacked.as_deref(), listed);
+                }
             }
         }
     }

@@ -19,8 +19,8 @@ pub trait StreamLogic: Any + Send + Sync {
     /// Says why a timer's event could never run, if it could not.
     fn check(&self, value: &[u8]) -> Result<(), Rejection>;
 
-    /// Bytes that two events share only if they are the same event, if the language defines that. They are
-    /// not JSON. Without them, a repeated id is judged by the members of its record.
+    /// Bytes that two events share only if they are the same event, if the language defines that. Records with
+    /// equal values are the same in any case. Without these, other records are judged by their members.
     fn sameness(&self, value: &[u8]) -> Option<Vec<u8>> {
         let _ = value;
         None

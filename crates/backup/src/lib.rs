@@ -106,9 +106,9 @@ struct Root {
     format: u32,
     ledger: u64,
     application: String,
-    /// Its text, if it is written in SQL.
+    /// Its source, if it is written in SQL.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    sql: Option<String>,
+    sql: Option<ledgerline_api::erased::SqlSource>,
     #[serde(default)]
     token: Option<u64>,
     /// Whether it and every bundle of documents are stored twice. Earlier releases stored each once.
@@ -263,7 +263,7 @@ impl Backup {
 
     /// That application, if it is written in SQL.
     pub fn sql(&self) -> Option<SqlFile> {
-        SqlFile::named(&self.root.application, self.root.sql.as_deref())
+        SqlFile::named(&self.root.application, self.root.sql.as_ref())
     }
 
     /// Where the files of its [points](Point) are read.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use ledgerline_api::Application;
+use ledgerline_api::erased::SqlSource;
 use ledgerline_protocol::{Epoch, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -29,19 +30,19 @@ pub struct OtherTables {
 pub struct SqlFile {
     /// The application's name.
     pub name: String,
-    /// The file's text.
-    pub text: String,
+    /// One of its versions.
+    #[serde(flatten)]
+    pub source: SqlSource,
 }
 
 /// A ledger runs an application in SQL, and the command has another application.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the ledger runs the SQL application `{}`, whose text it stores, and this is another \
-     application. Use the `ledgerline` binary, and name no file. To change the text, export the \
-     ledger, and load that with --tables-only into a new one",
+     application. Use the `ledgerline` binary, and name no file. To change the text, use `deploy`",
     .0.name
 )]
-pub struct OtherSql(pub SqlFile);
+pub struct OtherSql(pub Box<SqlFile>);
 
 impl SqlFile {
     /// That of an application, if it is written in SQL.
@@ -49,14 +50,15 @@ impl SqlFile {
         SqlFile::named(application.name(), application.sql())
     }
 
-    /// That of an application with this name and perhaps a text.
-    pub fn named(name: &str, text: Option<&str>) -> Option<SqlFile> {
-        text.map(|text| SqlFile { name: name.into(), text: text.into() })
+    /// That of an application with this name and perhaps a source.
+    pub fn named(name: &str, source: Option<&SqlSource>) -> Option<SqlFile> {
+        source.map(|source| SqlFile { name: name.into(), source: source.clone() })
     }
 
-    /// Refuses an application that was not compiled from it.
+    /// Refuses an application that is no version of it.
     pub fn check(self, application: &Application) -> Result<(), OtherSql> {
-        if application.sql() == Some(&self.text) { Ok(()) } else { Err(OtherSql(self)) }
+        let is_related = application.sql().is_some_and(|own| own.is_related_to(&self.source));
+        if is_related { Ok(()) } else { Err(OtherSql(self.into())) }
     }
 }
 
@@ -87,9 +89,9 @@ pub struct Configuration {
     /// That version's [`Application::stored_forms`]. An older ledger keeps it in `forms/` instead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_forms: Option<u64>,
-    /// That version's text, if it is written in SQL.
+    /// That version's source, if it is written in SQL.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sql: Option<String>,
+    pub sql: Option<SqlSource>,
     /// The version before, and the checkpoint whose rows both were found to read alike, if any of
     /// their tables differ in type.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -174,7 +176,7 @@ impl Configuration {
     /// This configuration, with a version of the application.
     pub fn with_version(&self, application: &Application) -> Configuration {
         let (version, stored_forms) = (application.version(), Some(application.stored_forms()));
-        let sql = application.sql().map(str::to_owned);
+        let sql = application.sql().cloned();
         Configuration { version, stored_forms, sql, ..self.clone() }
     }
 
@@ -306,7 +308,7 @@ impl Identity {
 
     /// Its application, if that is written in SQL.
     pub fn sql(&self) -> Option<SqlFile> {
-        SqlFile::named(&self.application, self.configuration.sql.as_deref())
+        SqlFile::named(&self.application, self.configuration.sql.as_ref())
     }
 
     /// Whether the ledger is a cluster's, and not an embedded one.
@@ -379,14 +381,17 @@ impl Identity {
             && self.configuration.stored_forms.is_none_or(|forms| version.has_forms(forms))
     }
 
-    /// The version that this configuration runs, from among those that `application` holds.
+    /// The version that this configuration runs, from among those that `application` holds. One in
+    /// SQL is compiled if need be.
     pub fn version_in<'a>(
         &self,
         application: &'a Arc<Application>,
     ) -> Result<&'a Arc<Application>> {
         let partial = application.versions().filter_map(|version| version.with_partial_entries());
         let found = application.versions().chain(partial).find(|version| self.is_of(version));
-        found.ok_or_else(|| {
+        let compiled = || application.related_sql(self.configuration.sql.as_ref()?);
+        let found = found.map(Ok).or_else(compiled).transpose().map_err(anyhow::Error::msg)?;
+        found.filter(|version| self.is_of(version)).ok_or_else(|| {
             if let Some(Err(other)) = self.sql().map(|sql| sql.check(application)) {
                 return other.into();
             }

@@ -3,6 +3,7 @@
 //!
 //! The slots that a node was created with lie in `store/`, and any others in `store-FIRST-END/`.
 //! Each state store has room for the tables of the binary's newest version, so an upgrade keeps it.
+//! A version in SQL is not known in advance. If it adds tables, the state store is opened again.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -72,14 +73,26 @@ impl StateStores {
     ) -> Result<Arc<StateStore>> {
         let (this, identity) = (self.clone(), identity.clone());
         let find_or_open = move || {
-            let (slots, mut open) = (identity.layout.slots_of(shard), this.open.lock());
+            let slots = identity.layout.slots_of(shard);
+            let application = match this.application.sql() {
+                Some(_) => identity.version_in(&this.application)?,
+                None => &this.application,
+            };
+            let is_outgrown = |state_store: &StateStore| {
+                state_store.slots() == slots && state_store.tables() < application.tables().len()
+            };
+            if this.open.lock().iter().any(|state_store| is_outgrown(state_store)) {
+                let _alone = this.closing.lock();
+                this.close_where(is_outgrown);
+            }
+            let mut open = this.open.lock();
             if let Some(state_store) = open.iter().find(|state_store| state_store.slots() == slots)
             {
                 return Ok(state_store.clone());
             }
             let folder = this.folder_of(&slots);
             let state_store =
-                StateStore::open(&folder, &identity, shard, &this.application, this.resources)?;
+                StateStore::open(&folder, &identity, shard, application, this.resources)?;
             state_store.set_aside().inspect(|problem| this.troubles.note_corruption(problem));
             open.push(state_store.clone());
             this.share_memory(&open);
@@ -93,7 +106,7 @@ impl StateStores {
         let this = self.clone();
         let discard = move || {
             let _alone = this.closing.lock();
-            this.close_all_but(&kept);
+            this.close_where(|state_store| !kept.contains(&state_store.slots()));
             let kept: Vec<_> = kept.iter().map(|slots| this.folder_of(slots)).collect();
             let entries = std::fs::read_dir(&this.dir).into_iter().flatten().flatten();
             for entry in entries.filter(|entry| !kept.contains(&entry.path())) {
@@ -112,7 +125,7 @@ impl StateStores {
     pub async fn close(self: Arc<Self>) {
         let close = move || {
             let _alone = self.closing.lock();
-            self.close_all_but(&[]);
+            self.close_where(|_| true);
         };
         let _ = spawn_blocking(close).await;
     }
@@ -162,9 +175,8 @@ impl StateStores {
     }
 
     /// Waits for the threads that still use a state store.
-    fn close_all_but(&self, kept: &[Range<u16>]) {
-        let is_spare = |state_store: &mut Arc<StateStore>| !kept.contains(&state_store.slots());
-        let spare: Vec<_> = self.open.lock().extract_if(.., is_spare).collect();
+    fn close_where(&self, is_spare: impl Fn(&StateStore) -> bool) {
+        let spare: Vec<_> = self.open.lock().extract_if(.., |each| is_spare(each)).collect();
         for state_store in spare {
             while Arc::strong_count(&state_store) > 1 {
                 std::thread::sleep(RELEASE_POLL);

@@ -29,6 +29,8 @@ pub enum DiagnosticCode {
     NoKey,
     /// A scan's `ORDER BY` is missing or different.
     NoOrder,
+    /// It cannot take over from the version that runs.
+    Incompatible,
 }
 
 impl DiagnosticCode {
@@ -42,6 +44,7 @@ impl DiagnosticCode {
             Self::WrongType => "wrong_type",
             Self::NoKey => "no_key",
             Self::NoOrder => "no_order",
+            Self::Incompatible => "incompatible",
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::code::{Check, Expr, Routine};
 use crate::run::{self, Applier, Declarer};
 use crate::{
-    Arena, Column, Declared, IndexSchema, Refusal, Row, Rows, Scope, TableSchema, Value, Verdict,
-    json,
+    Arena, Column, Declared, IndexSchema, Refusal, Row, Rows, Scope, TableSchema, Type, Value,
+    Verdict, json,
 };
 
 /// An application. Everything is listed in the order in which the file defines it.
@@ -19,6 +19,8 @@ pub struct Program {
     pub indexes: Vec<IndexSchema>,
     /// The streams.
     pub streams: Vec<Stream>,
+    /// The domains and composites, by name.
+    pub(crate) types: Vec<(String, Type)>,
     pub(crate) lines: Lines,
 }
 
@@ -28,6 +30,7 @@ pub(crate) struct Lines {
     pub tables: Vec<usize>,
     pub indexes: Vec<usize>,
     pub streams: Vec<usize>,
+    pub types: Vec<usize>,
 }
 
 /// A stream, and the procedure that runs its events.

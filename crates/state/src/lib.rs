@@ -308,6 +308,11 @@ impl StateStore {
         &self.names[usize::from(table.0)]
     }
 
+    /// How many tables it has room for.
+    pub fn tables(&self) -> usize {
+        self.tables.database.tables().count()
+    }
+
     /// Describes the state store.
     pub fn report(&self) -> StateStoreReport {
         let Tables { residents, cache, database, appended, filters, .. } = &*self.tables;

@@ -147,7 +147,7 @@ fn write(
     }
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
-    let sql = application.sql().map(str::to_owned);
+    let sql = application.sql().cloned();
     let application = application.name().to_owned();
     let (epoch, origin) = (manifest.epoch(), Some(origin));
     let snapshot =

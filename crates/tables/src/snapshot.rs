@@ -31,9 +31,9 @@ pub struct Snapshot {
     pub epoch: Epoch,
     /// The application's name.
     pub application: String,
-    /// Its text, if it is written in SQL.
+    /// Its source, if it is written in SQL.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sql: Option<String>,
+    pub sql: Option<ledgerline_api::erased::SqlSource>,
     /// The form of the table files.
     pub format: Format,
     /// Each table's number of rows.

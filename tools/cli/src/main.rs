@@ -4,6 +4,7 @@ mod aged;
 mod bench;
 mod chaos;
 mod demo;
+mod deploy;
 mod floor;
 mod generate;
 mod new;
@@ -40,6 +41,8 @@ enum Command {
     Check(sql::Check),
     /// Prints what PostgreSQL must load before it can load an application in SQL
     Prelude,
+    /// Switches a running ledger to another version of its SQL, with no restart. Repeat it to resume
+    Deploy(deploy::Deploy),
     #[command(flatten)]
     Engine(ledgerline::Command),
     /// Writes the starting tables that `bench` expects
@@ -70,6 +73,7 @@ impl Command {
             Command::Demo(command) => command.run(application).await,
             Command::New(command) => command.run(),
             Command::Check(command) => command.run(),
+            Command::Deploy(command) => command.run().await,
             Command::Prelude => sql::print_prelude(),
             Command::Engine(command) => command.run(application).await,
             Command::Generate(command) => tokio::task::block_in_place(|| command.run(&application)),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::{Arg, ArgMatches, Command, value_parser};
+use ledgerline::erased::SqlSource;
 use ledgerline::{Application, own_sql, sql_of_origin};
 use ledgerline_config::identity::{OtherSql, SqlFile};
 use ledgerline_sql::Diagnostic;
@@ -26,7 +27,7 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let sql = read(&self.file)?;
         compile_or_exit(&self.file, &sql);
-        print!("{}", ledgerline_sql::compile(&sql.text)?.describe_keys());
+        print!("{}", ledgerline_sql::compile(&sql.source.text)?.describe_keys());
         Ok(())
     }
 }
@@ -66,14 +67,15 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
         return match own_sql(matches).await {
             None => run(application).await,
             // The file may have been renamed, and the ledger keeps its name.
-            Some(Some(stored)) if stored.text == given.text => run(compile_stored(&stored)?).await,
+            Some(Some(stored)) if stored.source.text == given.source.text => {
+                run(compile_stored(&stored)?).await
+            }
             Some(stored) => bail!(
                 "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
-                 run the ledger as it is, name no file. To change its application, export it, and \
-                 load that with --tables-only into a new ledger",
+                 run the ledger as it is, name no file. To change its application, use `deploy`",
                 path.display(),
                 match stored {
-                    Some(stored) => first_difference(&stored.text, &given.text),
+                    Some(stored) => first_difference(&stored.source.text, &given.source.text),
                     None => "is written in Rust".into(),
                 }
             ),
@@ -112,7 +114,7 @@ fn first_difference(stored: &str, given: &str) -> String {
 }
 
 /// The application is named after its file.
-fn read(path: &Path) -> Result<SqlFile> {
+pub fn read(path: &Path) -> Result<SqlFile> {
     let mut bytes = Vec::new();
     let read = File::open(path).and_then(|file| file.take(MOST_BYTES_READ).read_to_end(&mut bytes));
     let is_cut =
@@ -130,26 +132,21 @@ fn read(path: &Path) -> Result<SqlFile> {
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let plain =
         |letter: char| if letter.is_ascii_alphanumeric() || letter == '-' { letter } else { '_' };
-    Ok(SqlFile { name: stem.chars().map(plain).take(MOST_NAME_BYTES).collect(), text })
+    let name = stem.chars().map(plain).take(MOST_NAME_BYTES).collect();
+    Ok(SqlFile { name, source: SqlSource { text, lineage: None } })
 }
 
 fn compile_or_exit(path: &Path, sql: &SqlFile) -> Arc<Application> {
-    let compiled = ledgerline_sql::application(&sql.name, &sql.text);
+    let compiled = ledgerline_sql::application(&sql.name, &sql.source.text);
     compiled.unwrap_or_else(|mistake| exit_with(path, mistake)).into()
 }
 
 /// Editors read this form, so it has no `error:` in front. The command has not begun.
-fn exit_with(path: &Path, mistake: Diagnostic) -> ! {
+pub fn exit_with(path: &Path, mistake: Diagnostic) -> ! {
     eprintln!("{}:{mistake}", path.display());
     std::process::exit(1)
 }
 
-fn compile_stored(sql: &SqlFile) -> Result<Arc<Application>> {
-    let compiled = ledgerline_sql::application(&sql.name, &sql.text).map(Arc::new);
-    compiled.with_context(|| {
-        format!(
-            "this release refuses the ledger's application `{}`; run the release that created it",
-            sql.name
-        )
-    })
+pub fn compile_stored(sql: &SqlFile) -> Result<Arc<Application>> {
+    ledgerline_sql::stored_version(&sql.name, &sql.source).cloned().map_err(anyhow::Error::msg)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
-use super::Application;
+use super::{Application, SqlCompiler, SqlSource};
 use crate::erased::likeness::ReadMembers;
 use crate::erased::timers::TimerTable;
 use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableDefinition, TableId, TableSchema};
@@ -170,10 +170,10 @@ impl ApplicationBuilder {
         self.noting(added.map_err(|problem| format!("index {name}: {problem}")))
     }
 
-    /// Records the SQL that the application was compiled from.
+    /// Records the SQL that the application was compiled from, and what compiles its other versions.
     #[doc(hidden)]
-    pub fn compiled_from(mut self, sql: &str) -> Self {
-        self.application.sql = Some(sql.into());
+    pub fn compiled_from(mut self, source: SqlSource, compiler: SqlCompiler) -> Self {
+        self.application.sql = Some((source.into(), compiler));
         self
     }
 

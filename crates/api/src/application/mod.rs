@@ -1,6 +1,7 @@
 //! An application: a name, a version, tables and streams, checked once when it is built.
 
 mod builder;
+mod sql;
 mod trial;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
+pub use self::sql::{SqlCompiler, SqlLineage, SqlSource};
 use crate::erased::{
     Declaration, Effects, EventPayload, Generator, IndexSchema, LookUps, Metadata, Outcome,
     OutputSchema, StreamId, StreamSchema, TableId, TableSchema,
@@ -23,7 +25,7 @@ pub struct Application {
     streams: Vec<StreamSchema>,
     outputs: Vec<OutputSchema>,
     has_timers: bool,
-    sql: Option<Arc<str>>,
+    sql: Option<(Arc<SqlSource>, SqlCompiler)>,
     earlier: Option<Arc<Application>>,
     /// This version as release 0.2.0 ran it, if that kept partial entries in one of its indexes.
     with_partial_entries: Option<Arc<Application>>,
@@ -39,11 +41,6 @@ impl Application {
     /// The application's version.
     pub fn version(&self) -> u32 {
         self.version
-    }
-
-    /// Its text, if it is written in SQL. Its ledgers store that.
-    pub fn sql(&self) -> Option<&str> {
-        self.sql.as_deref()
     }
 
     /// This version and those that it [upgrades](ApplicationBuilder::upgrades), newest first.
@@ -75,7 +72,7 @@ impl Application {
         for index in self.tables.iter().filter_map(TableSchema::index) {
             definition.extend(postcard::to_stdvec(&index.definition).expect("it is numbers"));
         }
-        definition.extend(self.sql().unwrap_or_default().bytes());
+        definition.extend(self.sql().iter().flat_map(|source| source.text.bytes()));
         xxh3_64(&definition)
     }
 

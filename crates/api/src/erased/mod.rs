@@ -30,9 +30,10 @@ pub use self::stream::{
     StreamRunner, StreamSchema,
 };
 pub use self::table::TableSchema;
-pub use self::table::dynamic::{RowCheck, TableDefinition, append_stored, take_stored};
+pub use self::table::dynamic::{NO_COLUMNS, RowCheck, TableDefinition, append_stored, take_stored};
 pub use self::table::index::IndexSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
+pub use crate::application::{SqlCompiler, SqlLineage, SqlSource};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::decimal::{
     format as format_decimal, of_float as decimal_of_float, parse as parse_decimal,

@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 
+pub use self::reconfiguration::Deployment;
 pub use self::stored_sql::{own_sql, sql_of_origin};
 use crate::Application;
 

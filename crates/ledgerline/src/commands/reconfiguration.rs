@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::future::LocalBoxFuture;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
+use ledgerline_config::identity::SqlFile;
 
-use crate::reconfiguration::{Activation, Change, Start, apply_change};
+use crate::reconfiguration::{Activation, Change, Start, activate_version, apply_change};
 use crate::{Application, reconfiguration};
 
 /// The least time before a line that only counts nodes.
@@ -53,15 +55,8 @@ pub enum Version {
         /// The version. By default, the newest that this binary holds.
         #[arg(long, value_name = "NUMBER")]
         to: Option<u32>,
-        /// Where the streams that it adds begin. It is required if their sources hold records.
-        #[arg(long, value_name = "WHERE", value_parser = start_of_new_stream())]
-        start: Option<Start>,
-        /// Streams whose kept samples the new version may reject, as no such events come any more.
-        #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
-        accept_rejections_in: Vec<String>,
-        /// Refuses a version whose new indexes take longer than this to build, as events wait meanwhile.
-        #[arg(long, value_name = "SECONDS", default_value_t = reconfiguration::USUAL_INDEX_PAUSE.as_secs())]
-        max_index_pause_s: u64,
+        #[command(flatten)]
+        checks: Checks,
     },
     /// Lets this executable take over under the running version, though its logic differs.
     Hotfix {
@@ -81,6 +76,67 @@ pub enum Version {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+}
+
+/// What an activation accepts.
+#[derive(Debug, clap::Args)]
+pub struct Checks {
+    /// Where the streams that it adds begin. It is required if their sources hold records.
+    #[arg(long, value_name = "WHERE", value_parser = start_of_new_stream())]
+    start: Option<Start>,
+    /// Streams whose kept samples the new version may reject, as no such events come any more.
+    #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
+    accept_rejections_in: Vec<String>,
+    /// Refuses a version whose new indexes take longer than this to build, as events wait meanwhile.
+    #[arg(long, value_name = "SECONDS", default_value_t = reconfiguration::USUAL_INDEX_PAUSE.as_secs())]
+    max_index_pause_s: u64,
+}
+
+/// The side of `deploy` that needs no compiler.
+#[derive(Debug, clap::Args)]
+pub struct Deployment {
+    /// The ledger's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[command(flatten)]
+    checks: Checks,
+}
+
+impl Deployment {
+    /// The version that the ledger runs.
+    pub async fn running(&self) -> Result<SqlFile> {
+        let store = CheckpointStore::open(&Config::load(&self.config)?.checkpoints)?;
+        let sql = store.for_a_long_command().current_identity().await?.sql();
+        sql.context("the ledger runs an application in Rust; use `version activate`")
+    }
+
+    /// Switches the ledger to a version.
+    #[inline(never)]
+    pub fn run(self, version: Arc<Application>) -> LocalBoxFuture<'static, Result<()>> {
+        Box::pin(async move {
+            self.checks.activate(&version, None, &self.config).await?;
+            super::local::note_sql(&self.config, SqlFile::of(&version))
+        })
+    }
+}
+
+impl Checks {
+    async fn activate(
+        self,
+        application: &Arc<Application>,
+        version: Option<u32>,
+        config: &Path,
+    ) -> Result<()> {
+        let Checks { start, accept_rejections_in, max_index_pause_s } = self;
+        let max_index_pause = Some(Duration::from_secs(max_index_pause_s));
+        let activation = Activation { version, start, accept_rejections_in, max_index_pause };
+        let config = Config::load(config)?;
+        match activate_version(application, &config, activation, show_progress()).await? {
+            Some(version) => println!("The ledger runs version {version}."),
+            None => println!("The ledger runs this version already."),
+        }
+        Ok(())
+    }
 }
 
 impl Layout {
@@ -103,13 +159,9 @@ impl Layout {
 
 impl Version {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
-        let (config, activation) = match self {
-            Version::Activate { config, to, start, accept_rejections_in, max_index_pause_s } => {
-                let max_index_pause = Some(std::time::Duration::from_secs(max_index_pause_s));
-                (
-                    Config::load(&config)?,
-                    Activation { version: to, start, accept_rejections_in, max_index_pause },
-                )
+        match self {
+            Version::Activate { config, to, checks } => {
+                checks.activate(&application, to, &config).await
             }
             Version::Hotfix { config } => {
                 let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;
@@ -120,23 +172,16 @@ impl Version {
                 println!(
                     "Build {build} may take over with other logic. It changes no earlier answer."
                 );
-                return Ok(());
+                Ok(())
             }
             Version::ConfirmUnchanged { config } => {
                 let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;
                 store.for_a_long_command().confirm_forms(&application).await?;
                 println!("The ledger knows how its columns are stored, and checks every build.");
-                return Ok(());
+                Ok(())
             }
-            Version::Cancel { config } => return cancel(&application, &config).await,
-        };
-        match reconfiguration::activate_version(&application, &config, activation, show_progress())
-            .await?
-        {
-            Some(version) => println!("The ledger runs version {version}."),
-            None => println!("The ledger runs this version already."),
+            Version::Cancel { config } => cancel(&application, &config).await,
         }
-        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::SqlFile;
 use ledgerline_tables::Snapshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::backup::location;
 use super::local;
@@ -48,7 +48,7 @@ pub async fn sql_of_origin(matches: &ArgMatches) -> Option<SqlFile> {
         return in_store(&location(named, usual.as_ref()).ok()?).await?;
     }
     let export = Snapshot::of_folder(argument(matches, "from")?.as_ref()).ok()??;
-    SqlFile::named(&export.application, export.sql.as_deref())
+    SqlFile::named(&export.application, export.sql.as_ref())
 }
 
 /// An argument of the innermost command.
@@ -69,5 +69,11 @@ async fn in_store(store: &CheckpointsConfig) -> Option<Option<SqlFile>> {
         return None;
     }
     let store = CheckpointStore::open(store).ok()?;
-    Some(timeout(PATIENCE, store.identity()).await.ok()?.ok()??.sql())
+    let deadline = Instant::now() + PATIENCE;
+    let Some(first) = timeout_at(deadline, store.identity()).await.ok()?.ok()??.sql() else {
+        return Some(None);
+    };
+    // Any version leads to the others.
+    let current = timeout_at(deadline, store.current_identity()).await.ok().and_then(Result::ok);
+    Some(current.map_or(Some(first), |current| current.sql()))
 }

@@ -166,7 +166,8 @@ async fn judge(
     }
     tell("Nothing that has been published or saved depends on it. Trying it once more.");
     let limit = Duration::from_secs(options.time_limit);
-    let Some(failure) = trial::fails(exhibit, has_crashed, limit).await? else {
+    let sql = checkpoint_store.current_identity().await?.sql();
+    let Some(failure) = trial::fails((exhibit, sql), has_crashed, limit).await? else {
         return Ok(Finding::Healthy);
     };
     tell(&format!("The application {failure}."));

@@ -3,10 +3,11 @@
 use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_config::identity::SqlFile;
 use ledgerline_runtime::poison::{self, Exhibit};
 use ledgerline_support::STACK_BYTES;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ struct Order {
     /// `None` for a control, which only waits.
     exhibit: Option<Exhibit>,
     stack_bytes: usize,
+    /// The exhibit's version, if no binary holds it.
+    sql: Option<SqlFile>,
 }
 
 /// How the call fails, or `None` if it returns.
@@ -42,14 +45,14 @@ struct Order {
 /// If a node `has_crashed` in it, it gets no more stack than it can have had there. Any other call
 /// gets no less.
 pub(super) async fn fails(
-    exhibit: Exhibit,
+    (exhibit, sql): (Exhibit, Option<SqlFile>),
     has_crashed: bool,
     limit: Duration,
 ) -> Result<Option<String>> {
     let stack_bytes = STACK_BYTES - if has_crashed { ENGINE_FRAME_BYTES } else { 0 };
-    let order = Order { exhibit: Some(exhibit), stack_bytes };
+    let order = Order { exhibit: Some(exhibit), stack_bytes, sql };
     // If this idle process ends too, then something else than the event ends processes here.
-    let mut control = Trial::begin(&Order { exhibit: None, stack_bytes }).await?;
+    let mut control = Trial::begin(&Order { exhibit: None, stack_bytes, sql: None }).await?;
     let mut endings = Vec::new();
     while endings.len() < ENDINGS {
         let Some(status) = Trial::begin(&order).await?.ends_within(limit).await? else {
@@ -102,9 +105,11 @@ impl Trial {
 
 /// The child's side. It ends with its parent, which keeps its standard input open.
 pub(crate) async fn run(application: Arc<Application>) -> Result<()> {
-    let mut line = String::new();
-    std::io::stdin().read_line(&mut line)?;
-    let order: Order = serde_json::from_str(&line).context("only `poison reject` runs this")?;
+    // This runs again, with the compiled application, if the order has SQL.
+    static LINE: LazyLock<Option<String>> = LazyLock::new(|| std::io::stdin().lines().next()?.ok());
+    let order = serde_json::from_str(LINE.as_deref().unwrap_or_default());
+    let order: Order = order.context("only `poison reject` runs this")?;
+    order.sql.map_or(Ok(()), |sql| sql.check(&application))?;
     // If the event takes all memory, the kernel is to kill this process, and not a node. If
     // something else does, it must not spare the control.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");

@@ -14,6 +14,7 @@ mod reporter;
 mod session;
 mod statements;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -170,7 +171,7 @@ impl PostgresSink {
         };
         loop {
             tracing::info!("following the change feed after epoch {}", progress.epoch);
-            let Err(error) = self.follow_feed(client, &feed, &mut progress).await;
+            let Err(error) = self.follow_feed(client, (&feed, store), &mut progress).await;
             tracing::warn!("loading the tables anew: {}", error.downcast::<MustLoad>()?);
             progress = self.load(client, ledger, &progress.widths()).await?;
         }
@@ -179,9 +180,10 @@ impl PostgresSink {
     async fn follow_feed(
         &self,
         client: &mut Client,
-        feed: &Feed,
+        (feed, store): (&Feed, &CheckpointStore),
         progress: &mut Progress,
     ) -> Result<Infallible> {
+        let mut last: Option<&Arc<Application>> = None;
         loop {
             let marker = feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES);
             let (marker, is_newest) = keeping_alive(client, marker).await?;
@@ -196,7 +198,11 @@ impl PostgresSink {
                 self.commit(transaction, progress).await?;
                 continue;
             };
-            let tables = (self.tables_at(&marker, progress)?).ok_or_else(|| {
+            let version = match last.filter(|last| last.version() == marker.version) {
+                Some(version) => version,
+                None => last.insert(self.version_at(&marker, store).await?),
+            };
+            let tables = Self::tables_at(version, &marker, progress).ok_or_else(|| {
                 MustLoad("the feed was interrupted, or has other tables or columns".into())
             })?;
             self.advance(client, feed, (&marker, &tables), progress).await?;
@@ -299,12 +305,32 @@ impl PostgresSink {
         self.are_own(transaction, tables).await
     }
 
-    /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.
-    fn tables_at(&self, marker: &Marker, progress: &Progress) -> Result<Option<Vec<&TableSchema>>> {
+    async fn version_at(
+        &self,
+        marker: &Marker,
+        store: &CheckpointStore,
+    ) -> Result<&Arc<Application>> {
+        if self.application.sql().is_some() {
+            // A proposal that was cancelled comes before the one that took its version's number.
+            let mut newest_first = store.all_identities().await?;
+            newest_first.sort_by_key(|identity| Reverse(identity.configuration.number));
+            let found =
+                newest_first.iter().find(|each| each.configuration.version == marker.version);
+            let unknown = || MustLoad("the feed has a version from before this ledger".into());
+            return found.ok_or_else(unknown)?.version_in(&self.application);
+        }
         let version = self.application.versions().find(|it| it.version() == marker.version);
-        let version = version.with_context(|| {
+        version.with_context(|| {
             format!("the feed has come to version {}; run a binary that holds it", marker.version)
-        })?;
+        })
+    }
+
+    /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.
+    fn tables_at<'v>(
+        version: &'v Application,
+        marker: &Marker,
+        progress: &Progress,
+    ) -> Option<Vec<&'v TableSchema>> {
         let both = marker.data_collections.iter().zip(&progress.tables);
         let tables = both.map(|(fed, copied)| {
             version.table_named(&copied.name).filter(|table| {
@@ -313,7 +339,7 @@ impl PostgresSink {
             })
         });
         let is_as_many = marker.data_collections.len() == progress.tables.len();
-        Ok(tables.collect::<Option<_>>().filter(|_| is_as_many))
+        tables.collect::<Option<_>>().filter(|_| is_as_many)
     }
 
     /// Commits all changes up to a marker.

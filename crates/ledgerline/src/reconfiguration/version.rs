@@ -15,7 +15,9 @@ use ledgerline_protocol::Build;
 use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::{defaults, poison};
 
-use super::{Reconfiguration, USUAL_INDEX_PAUSE, in_the_way, indexes, is_same_change, proposal};
+use super::{
+    REFUSED, Reconfiguration, USUAL_INDEX_PAUSE, in_the_way, indexes, is_same_change, proposal,
+};
 use crate::Application;
 
 /// What [`activate_version`] is asked for.
@@ -46,6 +48,10 @@ pub async fn activate_version(
     let (current, number) = (running.version_in(application)?, running.configuration.number);
     let version = activation.version.unwrap_or(application.version());
     if version == current.version() {
+        ensure!(
+            version != application.version() || application.sql() == current.sql(),
+            "another version {version} has just been deployed; look at it, and run this command again"
+        );
         activation.check_start(store.checked_for(number).await?)?;
         return reconfiguration.find_nothing_to_do().await.map(|_| None);
     }
@@ -108,7 +114,10 @@ impl Reconfiguration<'_> {
         progress: &mut impl FnMut(&str),
     ) -> Result<Proposal> {
         let (store, build) = (&self.checkpoint_store, poison::build().await?);
-        self.check_nodes_hold(next.version(), Build(build)).await?;
+        self.check_nodes_hold(next, Build(build)).await?;
+        if next.sql().is_some() {
+            self.config.check_memory(next.tables().len()).context(REFUSED)?;
+        }
         let rows_compared = self.compare_rows((current, next), progress).await?;
         self.try_samples((current, next), &activation.accept_rejections_in, progress).await?;
         let indexes = indexes::added_indexes(current, next);
@@ -160,11 +169,12 @@ impl Reconfiguration<'_> {
         Ok(Identity { fingerprint: next.fingerprint(), layout, configuration, ..running.clone() })
     }
 
-    async fn check_nodes_hold(&self, version: u32, build: Build) -> Result<()> {
-        let mut lacking = String::new();
+    async fn check_nodes_hold(&self, next: &Application, build: Build) -> Result<()> {
+        let (version, mut lacking) = (next.version(), String::new());
         for (name, status) in self.survey(&self.running).await {
             let lack = match status {
-                Ok(status) if !status.versions.contains(&version) => {
+                // Nodes get a version in SQL from the proposal.
+                Ok(status) if next.sql().is_none() && !status.versions.contains(&version) => {
                     format!("holds only {:?}", status.versions)
                 }
                 // A node that has no replica just now is asked again before the approval.

@@ -37,7 +37,8 @@ pub async fn derive_layout(
 ) -> Result<Layout> {
     use Derivation::*;
     if matches!(derivation, New | File(_) | Version(..) | Restore(_)) {
-        config.check_stream_names(application)?;
+        // No binary holds the later versions of an application in SQL.
+        config.check_stream_names(if version.sql().is_some() { version } else { application })?;
     }
     if matches!(derivation, New | File(_) | Feed(_) | Restore(_)) {
         config.change_feed.check_tables(version)?;

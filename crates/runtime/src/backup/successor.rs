@@ -77,8 +77,10 @@ impl Predecessor {
         let Some(loss) = self.records_left_behind(config).await? else { return Ok(()) };
         let lanes = self.manifest().await?.checkpoint.lanes;
         // Whoever has posted an event has had its result, but nobody has had a timer's.
+        let has_timers = self.application().has_timers()
+            || self.identity().await?.version_in(self.application())?.has_timers();
         let was_answered = |(partition, count): (Partition, u64)| {
-            count == 0 || partition.is_posted() && !self.application().has_timers()
+            count == 0 || partition.is_posted() && !has_timers
         };
         let is_harmless = !self.is_original_gone().await?
             || config.kafka.is_some()

@@ -133,6 +133,11 @@ fn past_at(
 ) -> Result<Past> {
     let identity = block_on(source.identity_in(manifest.configuration))?;
     let version = identity.version_in(application)?;
+    ensure!(
+        version.version() <= application.version(),
+        "the tables are of version {} of the ledger's SQL; name no file",
+        version.version()
+    );
     let positions = tables::source_positions(version, &identity, &manifest.checkpoint);
     Ok(Past { positions, origin: Origin::of(&identity, &manifest.checkpoint, &[]) })
 }

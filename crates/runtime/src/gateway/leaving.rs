@@ -44,7 +44,7 @@ impl Gateway {
         if store.known_builds().await.ok()?.awaits_rollback(identity.configuration.version) {
             return Some(Hold::Events);
         }
-        self.application.has_timers().then_some(Hold::Timers)
+        self.application.lock().has_timers().then_some(Hold::Timers)
     }
 
     async fn await_checkpoint(&self, epoch: Epoch, hold: Hold) -> Option<()> {

@@ -119,7 +119,8 @@ enum State {
 /// Takes clients' requests to whichever replica is running, and brings their answers back.
 pub struct Gateway {
     /// The newest version in this binary.
-    application: Arc<Application>,
+    /// The binary's newest version, or the one in SQL that runs.
+    application: Mutex<Arc<Application>>,
     pub(crate) tickets: Tickets,
     pub(crate) posts: WaitingClients,
     single_posts: posting::SinglePosts,
@@ -174,8 +175,8 @@ impl Gateway {
     ) -> Gateway {
         Gateway {
             metrics: Metrics::new(&application),
-            samples: Arc::new(Samples::new(name, application.streams().len())),
-            application,
+            samples: Arc::new(Samples::of_node(name, &application)),
+            application: Mutex::new(application),
             tickets: Tickets::new(),
             posts: WaitingClients::default(),
             single_posts: Groups::new(posting::MOST_SINGLE_POSTS),
@@ -422,9 +423,18 @@ impl Gateway {
         Testimony { name, now: engine.as_ref().map(Reach::of), ..testimony }
     }
 
+    /// Takes in the version that is about to run, which no binary holds if it is written in SQL.
+    pub(crate) fn note_version(&self, version: &Arc<Application>) {
+        if version.sql().is_some() {
+            self.samples.make_room_for(version);
+            *self.application.lock() = version.clone();
+        }
+    }
+
     /// The node's state at this moment.
     pub async fn status(&self) -> Status {
-        let mut status = Status::new(&self.name, self.node, &self.application);
+        let application = self.application.lock().clone();
+        let mut status = Status::new(&self.name, self.node, &application);
         status.preparation = self.preparation.lock().clone();
         status.checkpoint_store_error = self.checkpoint_store_error.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
@@ -435,7 +445,7 @@ impl Gateway {
             status.topic_ends = topic_offsets(broker.ledger(), |extent| extent.end);
             status.topic_starts = topic_offsets(broker.ledger(), |extent| extent.start);
         }
-        status.activity = self.metrics.activity(&self.application);
+        status.activity = self.metrics.activity(&application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
         status.alerts.extend(self.settings_alert.lock().clone());

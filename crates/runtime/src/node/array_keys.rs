@@ -59,6 +59,7 @@ pub(super) async fn rebuild_indexes(
 ) -> Result<bool> {
     let number = running.configuration.version;
     let whole = application.versions().find(|version| version.version() == number);
+    let whole = whole.filter(|whole| whole.with_partial_entries().is_some());
     let Some(whole) = whole.filter(|whole| !running.is_of(whole)) else { return Ok(false) };
     let mut configuration = running.configuration.with_version(whole);
     configuration.rows_compared = None;

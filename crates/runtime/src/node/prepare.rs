@@ -63,6 +63,7 @@ impl Node {
     ) -> Result<Option<Prepared>> {
         let (store, configuration) = (&ledger.checkpoint_store, identity.configuration.number);
         let application = identity.version_in(&self.application)?;
+        self.gateway.note_version(application);
         self.gateway.close(Phase::Restoring);
         // In a reconfiguration its deposition stands, as it is back at once.
         if matches!(occasion, Occasion::ColdStart | Occasion::StateSync) {

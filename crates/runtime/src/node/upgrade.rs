@@ -30,9 +30,14 @@ pub(super) async fn check(
     if is_checked && rows_compared.is_none() {
         return Ok(());
     }
-    let version = patiently(|| version_of_previous_checkpoint(checkpoint_store)).await?;
-    let Some(version) = version.filter(|&version| version < later.version()) else { return Ok(()) };
-    let earlier = later.versions().find(|held| held.version() == version);
+    let previous = patiently(|| identity_of_previous_checkpoint(checkpoint_store)).await?;
+    let previous = previous.filter(|previous| previous.configuration.version < later.version());
+    let Some(previous) = previous else { return Ok(()) };
+    let version = previous.configuration.version;
+    let earlier = match later.sql() {
+        Some(_) => Some(previous.version_in(later)?),
+        None => later.versions().find(|held| held.version() == version),
+    };
     if earlier.is_none() && rows_compared.is_none() {
         return Ok(());
     }
@@ -52,13 +57,13 @@ pub(super) async fn check(
     )
 }
 
-/// The version that ran after the checkpoint before the newest, if that is kept.
-async fn version_of_previous_checkpoint(
+/// The configuration that ran after the checkpoint before the newest, if that is kept.
+async fn identity_of_previous_checkpoint(
     store: &CheckpointStore,
-) -> Result<Option<u32>, CheckpointStoreError> {
+) -> Result<Option<Identity>, CheckpointStoreError> {
     let [.., previous, _] = store.checkpoints().await?[..] else { return Ok(None) };
     match store.manifest(previous).await {
         Err(error) if error.is_missing() => Ok(None),
-        found => Ok(Some(store.identity_in(found?.configuration).await?.configuration.version)),
+        found => Ok(Some(store.identity_in(found?.configuration).await?)),
     }
 }

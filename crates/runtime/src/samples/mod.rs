@@ -17,7 +17,7 @@ mod quotes;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ const SAVE_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Samples {
     node: String,
     streams: Vec<OnceLock<Box<OfStream>>>,
+    /// How many of those the application has so far.
+    sharers: AtomicUsize,
     is_unsaved: AtomicBool,
     /// Whether a sample of a new kind or length has come since the last checkpoint began.
     has_novelty: AtomicBool,
@@ -113,11 +115,13 @@ fn bytes_of(Sample { event, metadata, rows, .. }: &Sample) -> usize {
 impl Samples {
     /// None yet, for an application with so many streams.
     pub fn new(node: &str, streams: usize) -> Samples {
+        let sharers = AtomicUsize::new(streams);
         let streams = (0..streams).map(|_| OnceLock::new()).collect();
         let (is_unsaved, has_novelty, wanted, saver, running, trials) = Default::default();
         Samples {
             node: node.into(),
             streams,
+            sharers,
             is_unsaved,
             has_novelty,
             wanted,
@@ -127,6 +131,19 @@ impl Samples {
             checkpoint: Mutex::default(),
             adopts_all_but: Mutex::default(),
         }
+    }
+
+    /// Likewise, with room for whatever streams a later version in SQL may add.
+    pub(crate) fn of_node(node: &str, application: &Application) -> Samples {
+        let mut samples = Samples::new(node, application.streams().len());
+        if application.sql().is_some() {
+            samples.streams.resize_with(usize::from(u16::MAX), OnceLock::new);
+        }
+        samples
+    }
+
+    pub(crate) fn make_room_for(&self, version: &Application) {
+        self.sharers.fetch_max(version.streams().len(), Relaxed);
     }
 
     /// Adds to `taken` what a call of the application is given, if it is the best candidate so far.
@@ -197,7 +214,7 @@ impl Samples {
     }
 
     fn share(&self) -> usize {
-        MAX_BYTES / self.streams.len()
+        MAX_BYTES / self.sharers.load(Relaxed)
     }
 
     /// Takes in a sample, unless it has a better one with that number, or no room.
@@ -245,7 +262,8 @@ impl Samples {
                 samples.values().chain(by_kind.iter().map(|(sample, _)| sample)).cloned(),
             )
         };
-        let streams = self.streams.iter().filter_map(OnceLock::get);
+        let streams =
+            self.streams.iter().take(self.sharers.load(Relaxed)).filter_map(OnceLock::get);
         streams.flat_map(|stream| copy(&stream.kept.lock())).collect()
     }
 

@@ -77,9 +77,10 @@ impl Catalog {
             let statement = tokens.take_statement();
             if !statement.rest().is_empty() {
                 self.define(&statement).map_err(|mistake| mistake.at(line))?;
-                let Program { tables, indexes, streams, lines } = &mut self.program;
+                let Program { tables, indexes, streams, types, lines } = &mut self.program;
                 lines.tables.resize(tables.len(), line);
                 lines.indexes.resize(indexes.len(), line);
+                lines.types.resize(types.len(), line);
                 lines.streams.resize(streams.len(), line);
             }
         }

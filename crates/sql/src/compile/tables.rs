@@ -101,8 +101,13 @@ impl Catalog {
         }
         checks.extend(own);
         let domain = Domain { name: name.into(), checks: checks.into() };
-        self.types.insert(name.into(), Type { kind: base.kind, domain: Some(Arc::new(domain)) });
+        self.add_type(name, Type { kind: base.kind, domain: Some(Arc::new(domain)) });
         Ok(())
+    }
+
+    fn add_type(&mut self, name: &str, ty: Type) {
+        self.program.types.push((name.into(), ty.clone()));
+        self.types.insert(name.into(), ty);
     }
 
     /// Names a check if it has no name, and keeps the list in the order of the names.
@@ -153,10 +158,7 @@ impl Catalog {
             refuse!(Unsupported, "give a composite one or more scalar fields");
         }
         self.claim_type(name)?;
-        self.types.insert(
-            name.into(),
-            Kind::Row(Arc::new(Composite { name: name.into(), fields })).into(),
-        );
+        self.add_type(name, Kind::Row(Arc::new(Composite { name: name.into(), fields })).into());
         Ok(())
     }
 

@@ -1,19 +1,20 @@
 //! A program as an application of the engine, which sees only numbered tables and bytes.
 //!
-//! The tables come first, in the file's order, then the indexes, and then each stream's outcomes and
-//! timers. Ledgers store those numbers.
+//! Ledgers store those numbers, so whatever the previous version had keeps its own. Then come the new
+//! tables, in the file's order, the new indexes, and each stream's new outcomes and timers.
 
 mod logic;
 mod packed;
 mod rows;
 mod scans;
 mod stored;
+mod versions;
 
-use std::collections::HashSet;
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use ledgerline_api::erased::{StreamSchema, TableId};
-use ledgerline_api::{Application, Timers};
+use ledgerline_api::erased::{SqlSource, StreamSchema, TableId};
+use ledgerline_api::{Application, ApplicationBuilder, Timers};
 
 use self::logic::SqlLogic;
 use self::stored::StoredTable;
@@ -43,46 +44,128 @@ impl Linked {
     }
 }
 
+/// What one of the engine's tables holds, by its position in the program.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holding {
+    Rows(usize),
+    Entries(usize),
+    Outcomes(usize),
+    Timers(usize),
+}
+
 /// Compiles a file into version 1 of an application with this name.
 pub fn application(name: &str, text: &str) -> Result<Application, Diagnostic> {
-    let program = compile(text)?;
-    check_fit(&program)?;
-    let mut ids = (0..=u8::MAX).map(TableId);
-    let mut next_id = || ids.next().expect("the tables have been counted");
-    let tables = program
-        .tables
-        .iter()
-        .map(|table| table.output_partitions.is_none().then(|| StoredTable::new(next_id(), table)));
-    let tables = tables.collect();
-    let indexes = program.indexes.iter().map(|_| next_id()).collect();
-    // The engine's names are constants, and a process compiles its application about once.
-    let linked: &'static Linked = Box::leak(Box::new(Linked { program, tables, indexes }));
+    build(link(name, SqlSource { text: text.into(), lineage: None }, compile(text)?)?)
+}
 
-    let mut builder = Application::builder(name, 1).compiled_from(text);
-    for (table, stored) in linked.program.tables.iter().zip(&linked.tables) {
-        builder = match (stored, table.output_partitions) {
-            (Some(stored), _) => builder.erased_table(stored.definition(table)),
-            (None, partitions) => builder.output(rows::output(table), partitions.unwrap_or(1)),
-        };
+/// Compiles a file into the version after `running`, unless it could not take over from that.
+///
+/// # Panics
+/// If `running` is not written in SQL.
+pub fn next_version(running: &Application, text: &str) -> Result<Application, Diagnostic> {
+    let (earlier, source) = running.sql().zip(running.next_sql(text)).expect("it is in SQL");
+    let program = compile(text)?;
+    versions::check_follows(&program, &compile(&earlier.text)?)?;
+    build(link(running.name(), source, program)?.upgrades(running.clone()))
+}
+
+/// A version as a ledger has stored it. A process compiles each once.
+pub fn stored_version(name: &str, source: &SqlSource) -> Result<&'static Arc<Application>, String> {
+    static COMPILED: Mutex<Vec<&Arc<Application>>> = Mutex::new(Vec::new());
+    let mut compiled = COMPILED.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(found) =
+        compiled.iter().find(|held| (held.name(), held.sql()) == (name, Some(source)))
+    {
+        return Ok(found);
     }
-    for index in &linked.program.indexes {
-        let table = linked.table(index.table);
-        let columns = index.columns.iter().map(|&column| table.position_of(column)).collect();
-        builder = builder.erased_index(&index.name, (table.id, columns), index.unique);
+    let built =
+        compile(&source.text).and_then(|program| build(link(name, source.clone(), program)?));
+    let built = built.map_err(|mistake| {
+        format!("this release refuses the ledger's application `{name}`, at line {mistake}; run the release that stored it")
+    })?;
+    let version = &*Box::leak(Box::new(Arc::new(built)));
+    compiled.push(version);
+    Ok(version)
+}
+
+fn build(builder: ApplicationBuilder) -> Compiled<Application> {
+    builder.build().map_err(|error| mistake!(Unsupported, "{error}").at(1))
+}
+
+/// Puts those with `earlier` names first, in that order.
+fn numbered<T>(earlier: &[String], named: impl Iterator<Item = (String, T)>) -> Vec<T> {
+    let numbers = HashMap::<_, _>::from_iter(earlier.iter().zip(0..));
+    let mut named = Vec::from_iter(named);
+    named.sort_by_key(|(name, _)| numbers.get(name).copied().unwrap_or(usize::MAX));
+    named.into_iter().map(|(_, item)| item).collect()
+}
+
+fn holdings(program: &Program) -> impl Iterator<Item = (String, Holding)> {
+    let tables =
+        program.tables.iter().zip(0..).filter(|(table, _)| table.output_partitions.is_none());
+    let tables = tables.map(|(table, at)| (table.row.name.clone(), Holding::Rows(at)));
+    let indexes = program.indexes.iter().zip(0..);
+    let indexes = indexes.map(|(index, at)| (index.name.clone(), Holding::Entries(at)));
+    let of_streams = program.streams.iter().zip(0..).flat_map(|(stream, at)| {
+        let outcomes = (format!("{}_outcomes", stream.name), Holding::Outcomes(at));
+        let timers = (format!("{}_timers", stream.name), Holding::Timers(at));
+        [stream.once_per_id.and(Some(outcomes)), stream.has_timers.then_some(timers)]
+    });
+    tables.chain(indexes).chain(of_streams.flatten())
+}
+
+fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<ApplicationBuilder> {
+    let (version, [tables, streams, outputs]) = match source.lineage.clone() {
+        Some(lineage) => (lineage.version, [lineage.tables, lineage.streams, lineage.outputs]),
+        None => (1, Default::default()),
+    };
+    // Timers that an earlier version has set still fire.
+    let own = HashSet::<String>::from_iter(holdings(&program).map(|(name, _)| name));
+    for stream in &mut program.streams {
+        let timers = format!("{}_timers", stream.name);
+        stream.has_timers |= !own.contains(&timers) && tables.contains(&timers);
     }
-    for (number, stream) in linked.program.streams.iter().enumerate() {
+    check_fit(&program)?;
+    let holdings = numbered(&tables, holdings(&program));
+    let id_of = |wanted| {
+        let number = holdings.iter().position(|&holding| holding == wanted)?;
+        Some(TableId(u8::try_from(number).expect("the tables have been counted")))
+    };
+    let tables = program.tables.iter().zip(0..);
+    let tables = tables.map(|(table, at)| Some(StoredTable::new(id_of(Holding::Rows(at))?, table)));
+    let tables = tables.collect();
+    let indexes = (0..program.indexes.len()).filter_map(|at| id_of(Holding::Entries(at))).collect();
+    // The engine's names are constants, and a process compiles each version about once.
+    let linked: &'static Linked = Box::leak(Box::new(Linked { program, tables, indexes }));
+    let program = &linked.program;
+
+    let mut builder = Application::builder(name, version).compiled_from(source, stored_version);
+    for stream in numbered(&streams, program.streams.iter().map(|each| (each.name.clone(), each))) {
         let members = Vec::from_iter(stream.inputs.iter().map(|input| &*input.name));
         let logic = Arc::new(SqlLogic { linked, stream });
         let schema = StreamSchema::with_logic(&stream.name, stream.partitions, &members, logic);
         builder = builder.erased_stream(schema);
-        if let Some(window) = stream.once_per_id {
-            builder = builder.once_per_id(&stream.name, window);
-        }
-        if stream.has_timers {
-            builder = builder.timers(linked.timers::<()>(number));
+    }
+    for table in numbered(&outputs, program.tables.iter().map(|each| (each.row.name.clone(), each)))
+    {
+        if let Some(partitions) = table.output_partitions {
+            builder = builder.output(rows::output(table), partitions);
         }
     }
-    builder.build().map_err(|error| mistake!(Unsupported, "{error}").at(1))
+    Ok(holdings.iter().fold(builder, |builder, holding| match *holding {
+        Holding::Rows(at) => builder.erased_table(linked.table(at).definition(&program.tables[at])),
+        Holding::Entries(at) => {
+            let index = &program.indexes[at];
+            let table = linked.table(index.table);
+            let columns = index.columns.iter().map(|&column| table.position_of(column)).collect();
+            builder.erased_index(&index.name, (table.id, columns), index.unique)
+        }
+        Holding::Outcomes(at) => {
+            let stream = &program.streams[at];
+            builder.once_per_id(&stream.name, stream.once_per_id.expect("it has outcomes"))
+        }
+        Holding::Timers(at) => builder.timers(linked.timers::<()>(at)),
+    }))
 }
 
 /// Finds, with its line, what the engine would refuse.

@@ -4,13 +4,14 @@
 use std::sync::Arc;
 
 use ledgerline_api::erased::{
-    self, ColumnKind, RowError, TableDefinition, TableId, append_stored, take_stored,
+    self, ColumnKind, NO_COLUMNS, RowError, TableDefinition, TableId, append_stored, take_stored,
 };
 
+use crate::code::Expr;
 use crate::numeric::Numeric;
 use crate::outcome::{Ran, Stop};
 use crate::value::YEARS;
-use crate::{Arena, Kind, Row, TableSchema, Type, Value, run};
+use crate::{Arena, Column, Kind, Row, TableSchema, Type, Value, run};
 
 const UNREADABLE: Stop = Stop("encoding_failed");
 
@@ -18,12 +19,32 @@ pub(super) struct StoredTable {
     pub id: TableId,
     /// The columns in the engine's order, which begins with the key's.
     order: Vec<usize>,
+    /// In that order, what a row has in a column if it is older than that.
+    fillers: Vec<Option<Vec<u8>>>,
+}
+
+/// The stored form of a column's constant default, or else of NULL, if the column allows that.
+pub(super) fn filler(column: &Column, arena: &Arena) -> Option<Vec<u8>> {
+    let value = match &column.default {
+        Some(default) if default.any(&|expr| matches!(expr, Expr::Now)) => return None,
+        Some(default) => run::evaluate(default, &mut [], arena).ok()?,
+        None => Value::Null,
+    };
+    let checks = column.ty.domain.as_ref().map_or(&[][..], |domain| &domain.checks);
+    let is_allowed =
+        !(value.is_null() && column.not_null) && run::check(checks, value, arena).is_ok();
+    let mut stored = Vec::new();
+    is_allowed.then(|| append_value(&value, (&column.ty, !column.not_null), &mut stored))?;
+    Some(stored)
 }
 
 impl StoredTable {
     pub fn new(id: TableId, table: &TableSchema) -> StoredTable {
         let others = (0..table.row.fields.len()).filter(|column| !table.key.contains(column));
-        StoredTable { id, order: table.key.iter().copied().chain(others).collect() }
+        let order = Vec::from_iter(table.key.iter().copied().chain(others));
+        let arena = Arena::default();
+        let fillers = order.iter().map(|&column| filler(&table.row.fields[column], &arena));
+        StoredTable { id, fillers: fillers.collect(), order }
     }
 
     pub fn position_of(&self, column: usize) -> usize {
@@ -37,6 +58,7 @@ impl StoredTable {
             columns: columns.map(|each| column(&each.name, &each.ty, !each.not_null)).collect(),
             key_columns: table.key.len(),
             parent_columns: table.parent_columns,
+            fillers: self.fillers.clone(),
             check: Arc::new(move |key, row| self.check_loaded(table, key, row)),
         }
     }
@@ -46,7 +68,7 @@ impl StoredTable {
     pub fn append_row(&self, table: &TableSchema, row: Row, out: &mut Vec<u8>) {
         let others = &self.order[table.key.len()..];
         if others.is_empty() {
-            out.push(0);
+            out.extend_from_slice(NO_COLUMNS);
         }
         for &column in others {
             let field = &table.row.fields[column];
@@ -67,8 +89,11 @@ impl StoredTable {
             row[column] = *value;
         }
         // Text borrows from these bytes, and the engine's may move when the event writes.
-        let mut bytes = arena.bytes(others)?;
-        for &column in &self.order[key.len()..] {
+        let mut bytes = if others == NO_COLUMNS { &[] } else { arena.bytes(others)? };
+        for (&column, filler) in self.order.iter().zip(&self.fillers).skip(key.len()) {
+            if bytes.is_empty() {
+                bytes = arena.bytes(filler.as_ref().ok_or(UNREADABLE)?)?;
+            }
             let field = &table.row.fields[column];
             take_value(&mut row[column], (&field.ty, !field.not_null), &mut bytes, arena)?;
         }

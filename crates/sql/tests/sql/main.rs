@@ -9,6 +9,7 @@ mod memory;
 mod postgres;
 mod random;
 mod refusals;
+mod versions;
 
 const BANK: &str = include_str!("../../../../examples/sql/bank.sql");
 const TALLYWAY: &str = include_str!("../../../../examples/sql/tallyway.sql");

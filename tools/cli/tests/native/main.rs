@@ -12,5 +12,6 @@ mod pauses;
 mod programs;
 mod proxy;
 mod sql;
+mod sql_deploy;
 mod stage;
 mod tools;

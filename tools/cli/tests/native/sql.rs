@@ -24,7 +24,7 @@ CALL ledgerline.stream('keep');
 const TABLES: [&str; 5] = ["accounts", "statements", "holds", "kinds", "seen"];
 
 /// Dropping it is `kill -9`.
-struct Process(Child);
+pub struct Process(Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
@@ -32,10 +32,10 @@ impl Drop for Process {
     }
 }
 
-struct Bank(String);
+pub struct Bank(pub String);
 
 impl Bank {
-    fn request(&self, path: &str, body: Option<Value>) -> reqwest::Result<String> {
+    pub fn request(&self, path: &str, body: Option<Value>) -> reqwest::Result<String> {
         let http = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE).build()?;
         let url = format!("http://{}{path}", self.0);
         let request =
@@ -43,17 +43,17 @@ impl Bank {
         request.send()?.error_for_status()?.text()
     }
 
-    fn at(address: String) -> Bank {
+    pub fn at(address: String) -> Bank {
         let bank = Bank(address);
         wait_until("the ledger is ready", || bank.request("/readyz", None).is_ok());
         bank
     }
 
-    fn get(&self, path: &str) -> Value {
+    pub fn get(&self, path: &str) -> Value {
         parse(&self.request(path, None).unwrap())
     }
 
-    fn post(&self, stream: &str, event: Value) -> Value {
+    pub fn post(&self, stream: &str, event: Value) -> Value {
         parse(&self.request(&format!("/v1/streams/{stream}/events"), Some(event)).unwrap())
     }
 
@@ -104,11 +104,11 @@ fn site() -> Site {
     site
 }
 
-fn spawn(site: &Site, words: &str) -> Process {
+pub fn spawn(site: &Site, words: &str) -> Process {
     Process(site.command(words).stdout(Stdio::null()).spawn().unwrap())
 }
 
-fn serve(site: &Site, port: u16, words: &str) -> (Process, Bank) {
+pub fn serve(site: &Site, port: u16, words: &str) -> (Process, Bank) {
     let address = format!("127.0.0.1:{}", site.ports.port(port));
     let mut process = spawn(site, &format!("serve --memory-mib 512 --listen {address} {words}"));
     let bank = Bank(address);

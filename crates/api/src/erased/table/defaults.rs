@@ -9,7 +9,8 @@ impl TableSchema {
     /// Whether it may be able to read a row that lacks its last column.
     pub fn may_have_defaults(&self) -> bool {
         let count = self.row_columns().len();
-        !self.is_system && count > 1 && !self.typed.lacks_defaults(count - 1)
+        // No build can change the defaults of a table that its ledger defines.
+        !self.is_system && !self.is_dynamic() && count > 1 && !self.typed.lacks_defaults(count - 1)
     }
 
     /// For 1, 2 and so on, a digest of the columns that this build reads from a stored row that is

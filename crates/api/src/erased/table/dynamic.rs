@@ -1,7 +1,6 @@
 //! A table that is defined by a list of columns, and not by Rust types.
 //!
-//! It is stored as a struct with those columns would be. If all of them are in its key, its row is one
-//! zero, because a stored row is never empty.
+//! It is stored as a struct with those columns would be. A row ends early if it is older than a column.
 
 use std::any::TypeId;
 use std::sync::Arc;
@@ -14,6 +13,10 @@ use super::{Cells, TableSchema, TypedTable, Visit, check_row_bytes, misfit};
 use crate::columns::{Cell, Column, ColumnKind, Fields, OwnedCell, RowError, StoredForm, convert};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId};
 use crate::{Decimal, Placement, Timestamp, Uuid, stored};
+
+/// The row of a table that has only its key, because a stored row is never empty. No column is stored so,
+/// and so the table can gain columns.
+pub const NO_COLUMNS: &[u8] = &[0x80];
 
 /// Says what is wrong with a row from a file, given the compact forms of its key and of the rest.
 pub type RowCheck = Arc<dyn Fn(&[u8], &[u8]) -> Result<(), RowError> + Send + Sync>;
@@ -28,11 +31,17 @@ pub struct TableDefinition {
     pub key_columns: usize,
     /// If it is ordered, how many of those are the parent.
     pub parent_columns: Option<usize>,
+    /// For each column, the stored form of what a row has there if it is older than the column.
+    pub fillers: Vec<Option<Vec<u8>>>,
     /// The constraints that its columns' kinds do not express.
     pub check: RowCheck,
 }
 
-struct Dynamic(RowCheck);
+struct Dynamic {
+    check: RowCheck,
+    /// Those of the columns after the key.
+    fillers: Vec<Option<Vec<u8>>>,
+}
 
 /// Appends the stored form of one value of a column.
 #[inline(always)]
@@ -50,7 +59,8 @@ pub fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 
 impl TableSchema {
     pub(crate) fn of_definition(id: TableId, table: TableDefinition) -> Result<Self, String> {
-        let TableDefinition { name, columns, key_columns, parent_columns, check } = table;
+        let TableDefinition { name, columns, key_columns, parent_columns, mut fillers, check } =
+            table;
         let stored_forms = Vec::from_iter(columns.iter().map(form_of));
         let order = |count| KeyOrder::new(count, &columns[..key_columns], &stored_forms);
         Ok(Self {
@@ -67,7 +77,7 @@ impl TableSchema {
             order: parent_columns.map(order).transpose()?,
             columns,
             stored_forms,
-            typed: Arc::new(Dynamic(check)),
+            typed: Arc::new(Dynamic { check, fillers: fillers.split_off(key_columns) }),
             is_system: false,
             timers: None,
             generator: None,
@@ -75,6 +85,11 @@ impl TableSchema {
             indexes: Vec::new(),
             placement: Default::default(),
         })
+    }
+
+    /// Whether it is defined by its columns.
+    pub(super) fn is_dynamic(&self) -> bool {
+        self.types == TypeId::of::<Dynamic>()
     }
 
     /// Replaces `out` with the stored key whose columns `append` writes in their compact form. In an
@@ -186,9 +201,26 @@ fn take_cell(column: &Column, bytes: &mut &[u8], visit: Visit) -> Option<()> {
     Some(())
 }
 
-fn take_cells(columns: &[Column], mut bytes: &[u8], visit: Visit) -> Option<()> {
-    columns.iter().try_for_each(|column| take_cell(column, &mut bytes, visit))?;
-    (bytes.is_empty() || columns.is_empty()).then_some(())
+/// Gives `visit` the cell of each column, and `whole` its stored form. Those beyond the end get their fillers.
+fn take_cells<'b>(
+    (columns, fillers): (&[Column], &'b [Option<Vec<u8>>]),
+    mut bytes: &'b [u8],
+    visit: Visit,
+    mut whole: impl FnMut(&[u8]),
+) -> Option<()> {
+    for (position, column) in columns.iter().enumerate() {
+        if bytes.is_empty() {
+            bytes = fillers.get(position)?.as_ref()?;
+        }
+        let start = bytes;
+        take_cell(column, &mut bytes, visit)?;
+        whole(&start[..start.len() - bytes.len()]);
+    }
+    bytes.is_empty().then_some(())
+}
+
+fn stored_columns(row: &[u8]) -> &[u8] {
+    if row == NO_COLUMNS { &[] } else { row }
 }
 
 impl TypedTable for Dynamic {
@@ -213,22 +245,26 @@ impl TypedTable for Dynamic {
     ) -> Result<(), RowError> {
         out.clear();
         append_cells(schema.row_columns(), cells, out)?;
-        out.extend(out.is_empty().then_some(0));
+        if out.is_empty() {
+            out.extend_from_slice(NO_COLUMNS);
+        }
         check_row_bytes(out)
     }
 
     fn check(&self, schema: &TableSchema, key: &[u8], row: &[u8]) -> Result<(), RowError> {
-        (self.0)(&schema.compact_key(key).ok_or_else(|| misfit("key", schema))?, row)
+        (self.check)(&schema.compact_key(key).ok_or_else(|| misfit("key", schema))?, row)
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {
-        let taken =
-            schema.compact_key(key).and_then(|key| take_cells(schema.key_columns(), &key, visit));
+        let taken = schema
+            .compact_key(key)
+            .and_then(|key| take_cells((schema.key_columns(), &[]), &key, visit, |_| {}));
         taken.ok_or_else(|| misfit("key", schema))
     }
 
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
-        take_cells(schema.row_columns(), row, visit).ok_or_else(|| misfit("row", schema))
+        take_cells((schema.row_columns(), &self.fillers), stored_columns(row), visit, |_| {})
+            .ok_or_else(|| misfit("row", schema))
     }
 
     fn export(
@@ -242,8 +278,8 @@ impl TypedTable for Dynamic {
         self.decode_row(schema, row, visit)
     }
 
-    fn lacks_defaults(&self, _: usize) -> bool {
-        true
+    fn lacks_defaults(&self, stored_fields: usize) -> bool {
+        self.fillers.iter().skip(stored_fields).any(Option::is_none)
     }
 
     fn split(
@@ -252,12 +288,11 @@ impl TypedTable for Dynamic {
         (key, row): (&[u8], &[u8]),
         count: usize,
     ) -> Option<Fields> {
-        let whole = [&schema.compact_key(key)?, row].concat();
-        let (mut fields, mut rest) = (Fields::default(), &whole[..]);
-        for column in &schema.columns[..count.max(schema.key_column_count)] {
-            let start = rest;
-            take_cell(column, &mut rest, &mut |_| {})?;
-            fields.push(&start[..start.len() - rest.len()]);
+        let (mut fields, key) = (Fields::default(), schema.compact_key(key)?);
+        take_cells((schema.key_columns(), &[]), &key, &mut |_| {}, |field| fields.push(field))?;
+        if count > schema.key_column_count {
+            let columns = (schema.row_columns(), &self.fillers[..]);
+            take_cells(columns, stored_columns(row), &mut |_| {}, |field| fields.push(field))?;
         }
         Some(fields)
     }

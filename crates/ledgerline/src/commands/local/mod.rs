@@ -53,6 +53,17 @@ pub(super) fn sql_in(dir: &Path) -> Option<Option<SqlFile>> {
     shape.created.then_some(shape.sql)
 }
 
+/// Brings the copy of the SQL up to date, if this is the configuration file of a local cluster.
+pub(super) fn note_sql(config: &Path, sql: Option<SqlFile>) -> Result<()> {
+    let config = std::path::absolute(config)?;
+    let cluster = config.parent().map(cluster::Cluster::open).transpose()?.flatten();
+    let Some(mut cluster) = cluster.filter(|cluster| cluster.config_file() == config) else {
+        return Ok(());
+    };
+    cluster.shape.sql = sql;
+    cluster.write_shape()
+}
+
 impl Local {
     pub(crate) async fn run(self, application: Arc<Application>) -> Result<()> {
         let runtime = tokio::runtime::Handle::current();

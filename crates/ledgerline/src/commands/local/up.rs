@@ -228,12 +228,13 @@ impl Up {
         // These brokers are new, so the starting tables include nothing that they hold.
         init.args(["--start", "earliest", "--fix-topics"]);
         self.origin.pass_to(&mut init);
-        let scratch =
-            cluster.shape.sql.as_ref().map(|sql| Ok::<_, io::Error>((sql, tempfile::tempdir()?)));
+        // A later version has come from the old ledger, where `init` finds it too.
+        let file = cluster.shape.sql.as_ref().filter(|sql| sql.source.lineage.is_none());
+        let scratch = file.map(|sql| Ok::<_, io::Error>((sql, tempfile::tempdir()?)));
         let scratch = scratch.transpose().context("can't make a temporary folder")?;
         if let Some((sql, folder)) = &scratch {
             let file = folder.path().join(format!("{}.sql", sql.name));
-            fs::write(&file, &sql.text)
+            fs::write(&file, &sql.source.text)
                 .with_context(|| format!("can't write {}", file.display()))?;
             init.arg(file);
         }

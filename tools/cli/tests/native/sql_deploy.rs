@@ -121,9 +121,9 @@ fn remembers(shop: &Bank, versions: &[u64]) {
 
 fn check_sales(site: &Site, versions: &[u64], origin: &str) -> bool {
     let later = versions.iter().filter(|&&version| version > 1).count();
-    site.run(&format!("snapshot export {origin} --out tables")).is_ok()
-        && site.path("tables/sales.csv").exists()
-        && sorted_rows(&site.path("tables"), "sales").len() == later
+    site.run(&format!("snapshot export {origin} --out export")).is_ok()
+        && site.path("export/sales.csv").exists()
+        && sorted_rows(&site.path("export"), "sales").len() == later
 }
 
 #[test]
@@ -151,7 +151,7 @@ fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
     for words in [
         "third.sql --dir ledger",
         "--dir restored --from-backup backup --accept-missing-events",
-        &format!("--dir loaded --from tables {only}"),
+        &format!("--dir loaded --from export {only}"),
         &format!("--dir copied --from-store {CONFIG} {only}"),
     ] {
         let (_process, shop) = serve(&site, 1, words);

@@ -9,7 +9,9 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema, table_of, table_scope};
+use crate::erased::{
+    KEY_PREFIX_BYTES, TableId, TableSchema, prefetch_after, table_of, table_scope,
+};
 use crate::packed::PackedKeys;
 use crate::stored::{PADDING_BYTES, Padded};
 use crate::transaction::Use;
@@ -107,6 +109,14 @@ impl KeySet {
         self.bytes.extend_from_slice(&packed[..key_bytes]);
         short::append_array(&mut self.bytes, [0; PADDING_BYTES]);
         (first..self.all.len(), key_bytes)
+    }
+
+    /// Asks for the keys that come a little after this one among all, or after the last.
+    #[inline(always)]
+    pub fn prefetch_after(&self, place: usize) {
+        let start = self.all.get(place).map_or(self.bytes.len(), |key| key.place.start as usize);
+        prefetch_after(&self.all, place, 1);
+        prefetch_after(&self.bytes, start, 2);
     }
 
     /// Turns to one event's keys.

@@ -65,6 +65,7 @@ mod output;
 mod overflow;
 mod packed;
 mod panics;
+mod prefetch;
 mod reach;
 mod rejection;
 mod rules;

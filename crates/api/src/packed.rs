@@ -91,6 +91,7 @@ impl<'a> PackedKeys<'a> {
 impl<'a> Iterator for PackedKeys<'a> {
     type Item = (&'a [u8], bool);
 
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         self.next_with_access().map(|(key, access)| (key, access.writes))
     }

@@ -2,7 +2,9 @@
 //!
 //! Eight bytes follow each. They hold its deadline if it has one, and let it be read a word at a time.
 
-use crate::erased::LedgerTime;
+use std::hint::select_unpredictable;
+
+use crate::erased::{Front, LedgerTime, prefetch, prefetch_after};
 use crate::stored::{PADDING_BYTES, Padded};
 use crate::{Record, short, stored};
 
@@ -57,23 +59,46 @@ impl Values {
     }
 
     /// Adds a row in its stored form. It ends with a deadline if there is a time to expire by.
-    #[inline]
-    pub fn add_stored(&mut self, stored: Option<&[u8]>, now: Option<LedgerTime>) -> Place {
-        match (stored, now) {
-            (Some(stored), Some(now)) if !now.has_expired(stored) => {
-                let start = self.0.len();
-                self.0.extend_from_slice(stored);
-                self.place_from(start)
-            }
-            (_, Some(_)) => Place::ABSENT,
-            (value, None) => self.add(value),
+    #[inline(always)]
+    pub fn add_stored(&mut self, stored: Front, now: Option<LedgerTime>) -> Place {
+        let start = self.0.len();
+        let Some(now) = now else {
+            stored.append_padded(&mut self.0);
+            return select_unpredictable(stored.is_empty(), Place::ABSENT, self.place_from(start));
+        };
+        if stored.row().is_none_or(|stored| now.has_expired(stored)) {
+            return Place::ABSENT;
         }
+        stored.append_to(&mut self.0);
+        self.place_from(start)
     }
 
     #[inline]
     pub fn add(&mut self, value: Option<&[u8]>) -> Place {
         let Some(value) = value else { return Place::ABSENT };
         self.add_by(|out| short::append(out, value)).0
+    }
+
+    /// A value and so many bytes of its trailer. It is empty if there is none.
+    #[inline(always)]
+    pub fn front(&self, place: Place, has_deadline: bool) -> Front<'_> {
+        let trailer_bytes = if has_deadline { TRAILER_BYTES } else { 0 };
+        let present = (place.start as usize, place.bytes().wrapping_add(trailer_bytes));
+        let (start, bytes) = select_unpredictable(place.start <= place.end, present, (0, 0));
+        Front::new(&self.0[start..], bytes).expect("a value has its trailer")
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, place: Place) {
+        let start = place.start.min(place.end) as usize;
+        prefetch(&self.0, start);
+        prefetch(&self.0, start.wrapping_add(31));
+    }
+
+    /// Asks for the memory that the next values will take.
+    #[inline(always)]
+    pub fn prefetch_room(&self) {
+        prefetch_after(&self.0, self.0.len(), 2);
     }
 
     /// Adds the value that `append` writes.

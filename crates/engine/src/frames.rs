@@ -76,7 +76,7 @@ impl<'a> Watch<'a> {
 }
 
 impl FrameGuard for Watch<'_> {
-    #[inline]
+    #[inline(always)]
     fn enter(&self, call: &FrameCall) -> Ruling {
         let FrameCall { head, packed, payload, is_ahead, keys, row, add_changes } = *call;
         let rows_at_hand = &|| {

@@ -142,11 +142,22 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    #[inline]
+    #[inline(always)]
+    fn numbers(self) -> [u64; 3] {
+        [self.place.into(), self.partition.code().into(), self.offset.cast_unsigned()]
+    }
+
+    #[inline(always)]
     pub fn write(self, out: &mut Vec<u8>) {
-        out.put_number(self.place.into());
-        out.put_number(self.partition.code().into());
-        out.put_number(self.offset.cast_unsigned());
+        for number in self.numbers() {
+            out.put_number(number);
+        }
+    }
+
+    /// How many bytes [`write`](Self::write) appends.
+    #[inline(always)]
+    pub fn bytes(self) -> usize {
+        self.numbers().into_iter().map(|number| (number | 1).ilog2() as usize / 7 + 1).sum()
     }
 
     #[inline(always)]

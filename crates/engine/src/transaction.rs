@@ -87,6 +87,13 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Writes what comes before the bytes of a [`Transaction::Event`].
+    #[inline(always)]
+    pub fn begin_event(stream: StreamId, bytes: usize, out: &mut Vec<u8>) {
+        out.put_number((u64::from(stream.0) << 1) + 2);
+        out.put_count(bytes);
+    }
+
     #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Transaction<'a>, Malformed> {
         let bits = match reader.number::<u32>()? {

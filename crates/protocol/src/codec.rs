@@ -1,6 +1,6 @@
 //! The integers and byte strings that batches and messages are made of.
 
-use ledgerline_api::erased::{SLOTS, StreamId, slot_of};
+use ledgerline_api::erased::{SLOTS, StreamId, append_short, slot_of};
 
 use crate::{Partition, Ticket};
 
@@ -59,7 +59,7 @@ impl Put for Vec<u8> {
     #[inline]
     fn put_bytes(&mut self, bytes: &[u8]) {
         self.put_count(bytes.len());
-        self.extend_from_slice(bytes);
+        append_short(self, bytes);
     }
 
     #[inline]
@@ -169,6 +169,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Four bytes, little-endian.
+    #[inline(always)]
     pub fn fixed_narrow(&mut self) -> Result<u32, Malformed> {
         let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
         self.0 = rest;

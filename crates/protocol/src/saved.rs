@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_api::erased::{SLOTS, TableId, table_of};
+use ledgerline_api::erased::{SLOTS, TableId, append_short, table_of};
 
 use crate::Spillable;
 
@@ -81,8 +81,8 @@ pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
         [key @ ..0x80, value @ ..0x80] => out.extend_from_slice(&[key as u8, value as u8]),
         lengths => lengths.into_iter().for_each(|length| put_varint(out, length)),
     }
-    out.extend_from_slice(key);
-    out.extend_from_slice(value.unwrap_or_default());
+    append_short(out, key);
+    append_short(out, value.unwrap_or_default());
 }
 
 /// How many bytes [`put_row`] appends.

@@ -49,7 +49,9 @@ pub use crate::numbers::{json_numbers, without_exponent};
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 pub use crate::packed::PackedKeys;
 pub use crate::panics::quietly;
+pub use crate::prefetch::{prefetch, prefetch_address, prefetch_after, prefetch_all};
 pub use crate::rules::Rules;
+pub use crate::short::{Front, append_array, append_short, copy_short};
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;

@@ -79,6 +79,7 @@ impl Frame {
             if self.produced_bytes > room_bytes {
                 return Progress::Full;
             }
+            self.prefetch_for_turns(event);
             let progress = self.run(event, look_ups, guard);
             if progress != Progress::Done {
                 self.work.writes.cancel();

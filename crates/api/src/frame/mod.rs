@@ -8,6 +8,7 @@
 //! stored form. A write never overwrites: it appends a value, and points the slot at it. So each
 //! event's rows before and after stay at hand for digests and change feeds, and undoing is truncating.
 
+mod ahead;
 mod apply;
 mod guard;
 mod overlay;
@@ -24,10 +25,9 @@ pub(crate) use self::overlay::Overlay;
 use self::scouts::Scouts;
 use crate::erased::stream::{Runners, Work};
 use crate::erased::{
-    CalendarTime, KEY_PREFIX_BYTES, LedgerTime, OutcomeFrame, PreparedEvent, StreamId, TableId,
-    table_of,
+    CalendarTime, Front, KEY_PREFIX_BYTES, LedgerTime, OutcomeFrame, PreparedEvent, StreamId,
+    TableId, table_of,
 };
-use crate::stored::Padded;
 use crate::values::Place;
 use crate::{Application, short};
 
@@ -227,13 +227,19 @@ impl Frame {
 
     /// Adds a slot with a row as it is stored, which is with its deadline if the table expires. An
     /// expired row counts as absent. A scope needs a slot too, with no row.
-    #[inline]
     pub fn add_row(&mut self, table: TableId, stored: Option<&[u8]>) -> Slot {
+        self.add_front(table, Front::of(stored))
+    }
+
+    /// The same for a row that lies in a payload.
+    #[inline(always)]
+    pub fn add_front(&mut self, table: TableId, stored: Front) -> Slot {
         let expires = self.expiring.contains(table);
         let place =
             self.work.writes.values.add_stored(stored, expires.then_some(self.settings.time));
+        let slot = Slot(self.rows.len() as u32);
         self.rows.push(Row { place, expires, is_changed: false });
-        Slot(self.rows.len() as u32 - 1)
+        slot
     }
 
     /// Adds a slot with a row that has no deadline, and has not expired.
@@ -246,8 +252,13 @@ impl Frame {
 
     /// Replaces a slot's row, unless an event has written it. This is how a row is carried over from an
     /// earlier frame: `later.set_row(slot, earlier.row(its_slot))`.
-    #[inline]
     pub fn set_row(&mut self, slot: Slot, stored: Option<&[u8]>) {
+        self.set_front(slot, Front::of(stored));
+    }
+
+    /// The same for a row that lies in a payload or another frame.
+    #[inline(always)]
+    pub fn set_front(&mut self, slot: Slot, stored: Front) {
         let row = &mut self.rows[slot.0 as usize];
         if !row.is_changed {
             let now = row.expires.then_some(self.settings.time);
@@ -258,7 +269,7 @@ impl Frame {
     /// Adds a [packed](crate::erased::Declaration::packed) event, with a slot for each of its
     /// [keys](crate::erased::PackedKeys), in their order. All events must give one key the same slot.
     /// None can be added once a frame with scopes has been prepared or applied.
-    #[inline]
+    #[inline(always)]
     pub fn add_event(
         &mut self,
         head: EventHead,
@@ -266,6 +277,7 @@ impl Frame {
         slots: impl IntoIterator<Item = Slot>,
     ) -> Result<(), Misfit> {
         let (first_use, extent) = (self.uses.len(), self.work.keys.extent());
+        self.prefetch_room();
         self.uses.extend(slots);
         let Frame { application, overlay, work, uses, rows, ordered, is_plain, .. } = self;
         let mut last_table = 0;
@@ -345,13 +357,14 @@ impl Frame {
     /// A slot's row as it is to be stored, after the events that have run.
     #[inline]
     pub fn row(&self, slot: Slot) -> Option<&[u8]> {
+        self.front(slot).row()
+    }
+
+    /// The same, to be copied into a payload.
+    #[inline(always)]
+    pub fn front(&self, slot: Slot) -> Front<'_> {
         let row = &self.rows[slot.0 as usize];
-        let values = &self.work.writes.values;
-        if row.expires {
-            values.with_trailer(row.place).map(Padded::all)
-        } else {
-            values.get(row.place)
-        }
+        self.work.writes.values.front(row.place, row.expires)
     }
 
     /// The same without any deadline, as a read gives it.
@@ -403,6 +416,7 @@ impl Frame {
     /// The digest of an event's writes. A receipt has the wrapping sum of these over its batch.
     #[inline]
     pub fn digest(&self, event: usize) -> u128 {
+        self.prefetch_for_digests(event);
         let position = self.events[event].head.position;
         let mut sum = 0_u128;
         self.writes(event).for_each(|write| sum = sum.wrapping_add(write.digest(position)));

@@ -59,26 +59,25 @@ impl<S: Sink> Writer<'_, S> {
         if number >= 1 << 28 {
             return self.large_number(number);
         }
+        self.small_number(number as u32)
+    }
+
+    /// One of at most 28 bits.
+    #[inline(always)]
+    fn small_number(&mut self, number: u32) -> Result<()> {
         // It divides by seven.
-        let continued = (number as u32 | 1).ilog2().wrapping_mul(37) >> 8;
+        let continued = (number | 1).ilog2().wrapping_mul(37) >> 8;
         let marks = 0x0080_8080_u32.wrapping_shr(24_u32.wrapping_sub(continued.wrapping_mul(8)));
-        self.0.put_word(spread(number as u32) | marks, continued.wrapping_add(1) as usize)
+        self.0.put_word(spread(number) | marks, continued.wrapping_add(1) as usize)
     }
 
     #[inline(never)]
     fn large_number(&mut self, mut number: u128) -> Result<()> {
-        let (mut bytes, mut length) = ([0; 20], 0);
-        loop {
-            let word = spread(number as u32 & 0x0fff_ffff);
+        while number >= 1 << 28 {
+            self.0.put_word(spread(number as u32 & 0x0fff_ffff) | 0x8080_8080, 4)?;
             number >>= 28;
-            bytes[length..][..4].copy_from_slice(&(word | 0x8080_8080).to_le_bytes());
-            if number == 0 {
-                length += (word | 1).ilog2() as usize / 8;
-                bytes[length] &= 0x7f;
-                return self.0.put(&bytes[..=length]);
-            }
-            length += 4;
         }
+        self.small_number(number as u32)
     }
 
     /// A length or a variant, which nearly always takes one byte.

@@ -3,7 +3,7 @@
 //! A range numbers the distinct keys of each epoch in the order of their first use. Such a number is a
 //! *cell*, and stands for its key from then on.
 
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{Front, TableId, append_array};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 pub(super) type Cell = u32;
@@ -12,67 +12,77 @@ pub(super) type Row<'a> = Option<&'a [u8]>;
 
 pub(super) const NO_SUCH_CELL: Malformed = Malformed("a payload names a row that was not lent");
 
-/// What a chunk gets for one use of a key.
-#[derive(Clone, Copy)]
-pub(super) enum Lent<'a> {
-    /// The hub has the row.
-    Shared(Cell),
-    /// No other transaction in the window uses the row, and this one may write it.
-    Own(Cell, Row<'a>),
-    /// Nobody in the window may write it.
-    Copy(Cell, Row<'a>),
-    /// The same as one of the chunk's earlier copies from this range, by its place among those.
-    Again(u32),
-}
-
-impl<'a> Lent<'a> {
-    #[inline(always)]
-    pub fn write(self, out: &mut Vec<u8>) {
-        let (number, kind, row) = match self {
-            Lent::Shared(cell) => (cell, 0, None),
-            Lent::Own(cell, row) => (cell, 1, Some(row)),
-            Lent::Copy(cell, row) => (cell, 2, Some(row)),
-            Lent::Again(place) => (place, 3, None),
-        };
-        out.put_number(u64::from(number) << 2 | kind);
-        row.into_iter().for_each(|row| out.put_optional(row));
-    }
-
-    #[inline(always)]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Lent<'a>, Malformed> {
-        let bits: u32 = reader.number()?;
-        Ok(match bits & 3 {
-            0 => Lent::Shared(bits >> 2),
-            1 => Lent::Own(bits >> 2, reader.optional()?),
-            2 => Lent::Copy(bits >> 2, reader.optional()?),
-            _ => Lent::Again(bits >> 2),
-        })
-    }
-}
-
-/// A cell, perhaps with its row.
+/// What a payload says of one use of a key, or of one changed row.
 ///
-/// - In the hub's work, a cell has no row if the hub has been given that before.
-/// - In an early return, a cell has no row if the lane has passed it to the hub.
+/// ```text
+/// short   u32: row's length (8 bits), kind (2), cell (22) | row
+/// long    u32: 255 (8 bits), kind (2) | u32 cell | u32 row's length | row
+/// ```
+///
+/// Kinds and lengths come in no order that a processor could learn, so nearly all have the one short form.
 #[derive(Clone, Copy)]
 pub(super) struct Mention<'a> {
+    pub kind: Kind,
     pub cell: Cell,
-    pub row: Option<Row<'a>>,
+    /// It is empty if the row is absent, or if the kind has none.
+    pub row: Front<'a>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// The hub has the row. In an early return, the lane has passed it there.
+    AtHub,
+    /// No other transaction in the window uses this row, and this one may write it. In a return, it has changed.
+    Own,
+    /// Nobody in the window may write this row.
+    Copy,
+    /// In a loan, one of the chunk's earlier copies from this range. Its place among those stands for the cell.
+    Again,
+}
+
+const LONG: u32 = 0xff;
+const SHORT_CELL_BITS: u32 = 22;
+
 impl<'a> Mention<'a> {
+    /// One without a row.
+    #[inline(always)]
+    pub fn bare(kind: Kind, cell: Cell) -> Mention<'a> {
+        Mention { kind, cell, row: Front::default() }
+    }
+
     #[inline(always)]
     pub fn write(self, out: &mut Vec<u8>) {
-        out.put_number(u64::from(self.cell) << 1 | u64::from(self.row.is_some()));
-        self.row.into_iter().for_each(|row| out.put_optional(row));
+        let (kind, bytes) = ((self.kind as u32) << 8, self.row.len());
+        if bytes < LONG as usize && self.cell >> SHORT_CELL_BITS == 0 {
+            append_array(out, (self.cell << 10 | kind | bytes as u32).to_le_bytes());
+        } else {
+            write_long([kind | LONG, self.cell, bytes as u32], out);
+        }
+        self.row.append_to(out);
     }
 
     #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Mention<'a>, Malformed> {
-        let bits: u32 = reader.number()?;
-        let row = if bits & 1 == 1 { Some(reader.optional()?) } else { None };
-        Ok(Mention { cell: bits >> 1, row })
+        let head = reader.fixed_narrow()?;
+        let (cell, bytes) = match head & LONG {
+            LONG => (reader.fixed_narrow()?, reader.fixed_narrow()?),
+            bytes => (head >> 10, bytes),
+        };
+        let row = Front::new(reader.0, bytes as usize).ok_or(Malformed("a row is cut short"))?;
+        reader.0 = &reader.0[row.len()..];
+        let kind = match head >> 8 & 3 {
+            0 => Kind::AtHub,
+            1 => Kind::Own,
+            2 => Kind::Copy,
+            _ => Kind::Again,
+        };
+        Ok(Mention { kind, cell, row })
     }
+}
+
+#[inline(never)]
+fn write_long(words: [u32; 3], out: &mut Vec<u8>) {
+    out.extend_from_slice(words.map(u32::to_le_bytes).as_flattened());
 }
 
 /// Where the hub finds a shared row.
@@ -132,7 +142,7 @@ impl<'a> Supplied<'a> {
 /// What the hub sends to one range at the end of an epoch, and whenever it must ask for rows.
 #[derive(Clone, Default)]
 pub(super) struct LateReturn<Part> {
-    /// Each changed row of a cell, after that cell.
+    /// A [`Mention`] of each changed row of a cell.
     pub by_cell: Part,
     /// Each other changed row, after its key.
     pub by_key: Part,

@@ -2,20 +2,23 @@
 //! [run](super::private) together.
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Rules, TableId, slot_of, table_of};
+use ledgerline_api::erased::{
+    KEY_PREFIX_BYTES, PackedKeys, Rules, TableSchema, TableSet, table_of,
+};
 use ledgerline_protocol::batch::{Batch, Header, Run};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{Layout, Spillable, range_of_slot};
+use ledgerline_protocol::{Layout, Spillable};
 
 use super::facts::Facts;
-use super::mail::Pieces;
+use super::keys::{SortedKeys, UnsortedKeys};
+use super::opened::Opened;
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 use crate::report::{SAMPLED_KEYS, sampled_places};
 use crate::schemas::undeclared::SentSchemas;
 use crate::sequencer::events::{Declarer, declare_read, passes_on};
-use crate::transaction::{Key, Transaction};
+use crate::transaction::Transaction;
 
 /// Which of a batch's events a chunk has.
 #[derive(Default)]
@@ -105,10 +108,7 @@ pub(crate) struct Chunk {
     pub(super) transactions: Bytes,
     /// For each, where it ends, and where its uses do.
     pub(super) ends: Vec<(usize, usize)>,
-    /// The range and table of each key of each.
-    pub(super) uses: Vec<(u16, TableId)>,
-    /// Those keys, for each range.
-    pub(super) keys: Pieces,
+    pub(super) keys: SortedKeys,
     /// What they add to their epoch's.
     pub(super) facts: Facts,
     /// The keys that a few of its events may write, if it is the one that its epoch samples.
@@ -127,8 +127,7 @@ pub(super) fn declare(
     guard: &dyn Guard,
 ) -> Result<Chunk, Unfinished> {
     let events: usize = cut.stretches.iter().map(|stretch| stretch.count as usize).sum();
-    let ranges = usize::from(layout.ranges());
-    let mut keys = Vec::from_iter((0..ranges).map(|_| Vec::with_capacity(80 * events / ranges)));
+    let mut keys = UnsortedKeys::new(layout.ranges(), 5 * events);
     let (mut chunk, mut transactions) = (Chunk::default(), Vec::with_capacity(144 * events));
     let (mut declarer, mut parcel) = (Declarer::new(setup, batch, (cut.first, events)), Vec::new());
     let most_bytes = layout.declared_bytes() * events / batch.events().max(1);
@@ -138,13 +137,13 @@ pub(super) fn declare(
     let mut sampled = sampled_places(epoch, if is_sampled { batch.events() } else { 0 })
         .skip_while(|&place| place < cut.first as usize)
         .peekable();
-    let (mut ends, mut uses) = (Vec::with_capacity(events), Vec::with_capacity(4 * events));
-    let mut add_key = |key: Key, (facts, uses): (&mut Facts, &mut Vec<_>)| {
-        let range = range_of_slot(slot_of(key.bytes), ranges as u16).0;
-        key.write(&mut keys[usize::from(range)]);
-        uses.push((range, table_of(key.bytes)));
-        if application.is_scope(key.bytes) {
-            facts.add_scope(key.bytes, key.writes);
+    let mut ends = Vec::with_capacity(events);
+    let tables = application.tables().iter();
+    let ordered = TableSet::from_iter(tables.filter(|it| it.is_ordered()).map(TableSchema::id));
+    let note_scope = |key: &[u8], writes, facts: &mut Facts| {
+        let may_be_scope = key.len() == KEY_PREFIX_BYTES || ordered.contains(table_of(key));
+        if may_be_scope && application.is_scope(key) {
+            facts.add_scope(key, writes);
         }
     };
     for stretch in &cut.stretches {
@@ -159,20 +158,21 @@ pub(super) fn declare(
                         .push(written.take(SAMPLED_KEYS).map(|(key, _)| key.into()).collect());
                 }
                 chunk.event_keys += declared().len();
-                chunk.event_bytes +=
-                    event.memory_bytes(declared().map(|(key, _)| key.len() + 1).sum());
+                chunk.event_bytes += event.memory_bytes();
                 if chunk.event_bytes <= most_bytes || event.is_poison {
-                    declared().for_each(|(bytes, writes)| {
-                        add_key(Key { bytes, writes }, (&mut facts, &mut uses))
-                    });
-                    event.write(&mut parcel, &mut transactions);
+                    event.write(&mut transactions);
+                    let mut packed = PackedKeys(event.declaration.packed());
+                    while let Some((key, writes)) = packed.next() {
+                        keys.add(key, transactions.len() - packed.0.len() - key.len(), writes);
+                        note_scope(key, writes, &mut facts);
+                    }
                 } else {
                     facts.has_undeclared = true;
                     event.write_undeclared(batch, &mut schemas, &mut parcel);
                     Transaction::Undeclared(event.origin.partition.stream, &parcel)
                         .write(&mut transactions);
                 }
-                ends.push((transactions.len(), uses.len()));
+                ends.push((transactions.len(), keys.len()));
             })?;
         if stretch.first == 0 {
             chunk.records.push(records);
@@ -180,17 +180,18 @@ pub(super) fn declare(
     }
     for read in batch.transactional_reads().filter(|_| cut.is_last) {
         parcel.clear();
+        let start = transactions.len();
         declare_read(application, read, &mut parcel, &mut transactions);
-        Reader(&parcel)
-            .list(Key::read)?
-            .into_iter()
-            .for_each(|key| add_key(key, (&mut facts, &mut uses)));
-        ends.push((transactions.len(), uses.len()));
+        Opened::read(lane, &mut Reader(&transactions[start..]))?.each_key(|key| {
+            keys.add(key, key.as_ptr().addr() - transactions.as_ptr().addr(), false);
+            note_scope(key, false, &mut facts);
+            Ok(())
+        })?;
+        ends.push((transactions.len(), keys.len()));
     }
     chunk.facts =
-        Facts { transactions: ends.len(), keys: uses.len(), bytes: transactions.len(), ..facts };
-    (chunk.ends, chunk.uses) = (ends, uses);
-    chunk.keys = keys.into_iter().map(Bytes::from).collect();
+        Facts { transactions: ends.len(), keys: keys.len(), bytes: transactions.len(), ..facts };
+    (chunk.ends, chunk.keys) = (ends, keys.sort(&transactions));
     (chunk.transactions, chunk.envelopes) = (transactions.into(), declarer.finish());
     Ok(chunk)
 }

@@ -94,14 +94,14 @@ impl Passage {
         }
         for (to, scans) in setup.layout.all_shards().zip(scans) {
             let mut pieces = vec![Bytes::from(facts.write(&scans))];
-            pieces.extend(for_shard(chunks.iter().map(|chunk| &chunk.keys), to, shard));
+            pieces.extend(for_shard(chunks.iter().map(|chunk| &chunk.keys.pieces), to, shard));
             match pieces[1..].iter().all(Bytes::is_empty) {
                 true => pieces.truncate(1),
                 false => self.lenders.push(to),
             }
             mail.send(name(epoch, Step::Keys, lane.0, to.0), pieces, shard)?;
         }
-        chunks.iter_mut().for_each(|chunk| chunk.keys = Pieces::new());
+        chunks.iter_mut().for_each(|chunk| chunk.keys.pieces = Pieces::new());
         let loans = self.lenders.iter().map(|from| name(epoch, Step::Loan, from.0, lane.0));
         self.awaited = Some(mail.expect(loans, shard));
         mail.news.insert(epoch);

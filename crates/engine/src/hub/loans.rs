@@ -1,12 +1,20 @@
 //! The rows of one epoch's cells in one range: reading them, lending them, and storing what comes back.
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
+use ledgerline_api::erased::{prefetch_after, prefetch_all};
 use ledgerline_protocol::codec::{Malformed, Reader};
 
-use super::cells::{Cell, Lent, NO_SUCH_CELL};
-use super::mail::Pieces;
+use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
+use super::mail::{Pieces, cut_at};
 use super::marks::{Mark, Marked, State};
-use crate::owner::rows::{Cold, RangeRows};
+use crate::owner::rows::{Cold, RangeRows, RowHandle};
+
+/// A read that has waited for a cold row goes through no more cells than this before it goes on.
+const CELLS_PER_READ: usize = 16_384;
+/// A short row is copied with the bytes after it, which need room too.
+const LINE_BYTES: usize = 64;
 
 /// Progress through some rows, of which only the first few fit into a payload.
 #[derive(Default)]
@@ -26,33 +34,39 @@ impl Marked {
         most_bytes: usize,
     ) -> Result<(), Cold> {
         let Marked { facts, keys, cells, handles, chunk_ends, rows, .. } = self;
-        // The store looks ahead in the keys, while their marks change.
-        let marks = std::cell::Cell::from_mut(&mut cells[reading.next..]).as_slice_of_cells();
-        let is_unread = |mark: &std::cell::Cell<_>| Marked::is_unread(mark.get());
-        let unread = marks.iter().zip(&mut handles[reading.next..]).filter(|it| is_unread(it.0));
-        let unread = unread.map(|(mark, handle)| (mark.get().key(keys), handle));
-        let mut to_fill = marks.iter().filter(|mark| is_unread(mark));
-        let (room_bytes, mut is_full) =
-            (most_bytes.saturating_sub(reading.spent_bytes).max(1), false);
-        store
-            .read((facts.epoch, facts.time), unread, room_bytes, |_, row| {
-                let place = to_fill.next().expect("each row that is read has a cell");
-                let mut mark = place.get();
-                let copies =
-                    if mark.may_write { 1 } else { chunk_ends.len().min(mark.uses.into()) };
-                let bytes = copies * row.map_or(0, <[u8]>::len);
-                is_full = reading.spent_bytes + bytes > most_bytes
-                    && !planted!("the-hub-is-lent-every-row");
-                if !is_full {
-                    mark.set_row(row, State::Read, rows);
-                    place.set(mark);
-                    reading.spent_bytes += bytes;
-                }
-                !is_full
-            })
-            .inspect_err(|_| {
-                reading.next += marks.iter().take_while(|mark| !is_unread(mark)).count();
-            })?;
+        let (Reading { next, spent_bytes, .. }, mut is_full) = (reading, false);
+        while *next < cells.len() && !is_full {
+            let some = *next..cells.len().min(*next + CELLS_PER_READ);
+            let unread = cells_that(&cells[some.clone()], |mark| mark.state == State::Unread);
+            // The store looks ahead in the keys, while their marks change.
+            let marks = std::cell::Cell::from_mut(&mut cells[some.clone()]).as_slice_of_cells();
+            let to_read = handles_of(&unread, &mut handles[some.clone()]);
+            let to_read = to_read.map(|(cell, handle)| (marks[cell].get().key(keys), handle));
+            let room_bytes = most_bytes.saturating_sub(*spent_bytes).max(1);
+            let read = store.read(
+                (facts.epoch, facts.time),
+                to_read,
+                room_bytes,
+                #[inline(always)]
+                |index, row| {
+                    let place = &marks[unread[index] as usize];
+                    let mut mark = place.get();
+                    let copies =
+                        if mark.may_write { 1 } else { chunk_ends.len().min(mark.uses.into()) };
+                    let bytes = copies * row.map_or(0, <[u8]>::len);
+                    is_full =
+                        *spent_bytes + bytes > most_bytes && !planted!("the-hub-is-lent-every-row");
+                    if !is_full {
+                        mark.set_row(row, State::Read, rows);
+                        place.set(mark);
+                        *spent_bytes += bytes;
+                    }
+                    !is_full
+                },
+            );
+            read.inspect_err(|cold| *next += unread[cold.read] as usize)?;
+            *next = some.end;
+        }
         if is_full {
             let unread = cells.iter_mut().filter(|mark| mark.state == State::Unread);
             unread.for_each(|mark| mark.state = State::Withheld);
@@ -60,61 +74,119 @@ impl Marked {
         Ok(())
     }
 
-    #[inline]
-    fn is_unread(mark: Mark) -> bool {
-        mark.state == State::Unread
+    /// Has the store send for the rows that it lacks in memory, up to `most_bytes`.
+    pub fn find(&mut self, store: &mut RangeRows, most_bytes: usize) {
+        let Marked { facts, keys, cells, handles, .. } = self;
+        let is_wanted =
+            |mark: &Mark| (mark.state == State::Unread) & !store.is_resident(mark.table);
+        let wanted = cells_that(cells, is_wanted);
+        let wanted = handles_of(&wanted, handles).map(|(cell, it)| (cells[cell].key(keys), it));
+        store.find(facts.epoch, wanted, most_bytes / cells.len().max(1));
     }
 
     /// A piece for each chunk.
     pub fn write_loans(&mut self) -> Pieces {
-        let mut out = Vec::with_capacity(self.rows.len() + 4 * self.uses.len());
+        let Marked { cells, uses, chunk_ends, rows, shared, .. } = self;
+        let mut out = Vec::with_capacity(rows.len() + 4 * uses.len() + LINE_BYTES);
         let (mut ends, mut first_use, mut copies) = (Vec::new(), 0, 0);
-        for &end in &self.chunk_ends {
+        for &end in &*chunk_ends {
             let earlier_copies = copies;
-            for &cell in &self.uses[first_use..end as usize] {
-                let mark = &mut self.cells[cell as usize];
-                let lent = match mark.may_write {
-                    _ if mark.is_shared() => Lent::Shared(cell),
-                    true => Lent::Own(cell, mark.row(&self.rows)),
-                    false if mark.copies_before > earlier_copies => {
-                        Lent::Again(mark.copies_before - earlier_copies - 1)
-                    }
-                    false => {
-                        copies += 1;
-                        mark.copies_before = copies;
-                        Lent::Copy(cell, mark.row(&self.rows))
-                    }
+            for &cell in &uses[first_use..end as usize] {
+                let mark = &mut cells[cell as usize];
+                let (is_shared, row) = (mark.is_shared(), mark.front(rows));
+                let mention = if is_shared | mark.may_write {
+                    let kind = select_unpredictable(is_shared, Kind::AtHub, Kind::Own);
+                    Mention { kind, cell, row: row.only_if(!is_shared) }
+                } else if mark.copies_before > earlier_copies {
+                    Mention::bare(Kind::Again, mark.copies_before - earlier_copies - 1)
+                } else {
+                    copies += 1;
+                    mark.copies_before = copies;
+                    Mention { kind: Kind::Copy, cell, row }
                 };
-                lent.write(&mut out);
+                prefetch_after(&out, out.len(), 1);
+                mention.write(&mut out);
             }
             first_use = end as usize;
             ends.push(out.len());
         }
-        let (all, mut start) = (Bytes::from(out), 0);
-        ends.into_iter().map(|end| all.slice(std::mem::replace(&mut start, end)..end)).collect()
+        *shared = cells_that(cells, Mark::is_shared);
+        cut_at(out.into(), ends)
+    }
+
+    /// Notes which rows the lanes have changed, and which they have passed to the hub.
+    pub fn take_early(&mut self, pieces: &[Bytes]) -> Result<(), Malformed> {
+        let Marked { cells, rows, .. } = self;
+        prefetch_all(cells);
+        for piece in pieces {
+            rows.extend_from_slice(piece);
+            let end = u32::try_from(rows.len()).expect("a range lends under 4 GiB in an epoch");
+            let mut reader = Reader(piece);
+            while !reader.is_empty() {
+                let Mention { kind, cell, row } = Mention::read(&mut reader)?;
+                let mark = cells.get_mut(cell as usize).filter(|it| it.state == State::Read);
+                let row_end = end - reader.0.len() as u32;
+                let changed = (kind == Kind::Own, row_end - row.len() as u32..row_end);
+                mark.ok_or(NO_SUCH_CELL)?.note_return(changed);
+            }
+        }
+        Ok(())
     }
 
     /// Stores the rows that lanes have changed, unless it has before, and those that the hub returns by cell.
     pub fn store(&mut self, by_cell: &[u8], store: &mut RangeRows) -> Result<(), Malformed> {
         let Marked { facts, keys, cells, handles, rows, are_early_rows_stored, .. } = self;
         if !std::mem::replace(are_early_rows_stored, true) {
-            let changed = cells.iter().zip(&*handles).filter(|it| it.0.state == State::Changed);
-            let changed = changed.map(|(mark, &handle)| (mark.key(keys), handle, mark.row(rows)));
+            prefetch_all(cells);
+            prefetch_all(handles);
+            prefetch_all(keys);
+            prefetch_all(rows);
+            let changed = cells_that(cells, |mark| mark.state == State::Changed);
+            let changed = changed.iter().map(|&cell| {
+                let mark = &cells[cell as usize];
+                (mark.key(keys), handles[cell as usize], mark.row(rows))
+            });
             store.write(facts.epoch, changed);
         }
+        prefetch_all(by_cell);
         let (mut reader, mut outcome) = (Reader(by_cell), Ok(()));
-        let mut next = || {
-            let cell = reader.number::<Cell>()? as usize;
-            let mark = cells.get(cell).ok_or(NO_SUCH_CELL)?;
-            Ok(((mark.key(keys), handles[cell], reader.optional()?), reader.is_empty()))
-        };
-        let mut is_over = by_cell.is_empty();
-        let returned = std::iter::from_fn(|| {
-            let row;
-            (row, is_over) = (!is_over).then(&mut next)?.map_err(|it| outcome = Err(it)).ok()?;
-            Some(row)
-        });
+        let returned = std::iter::from_fn(
+            #[inline(always)]
+            || {
+                let mention = (!reader.is_empty()).then(|| Mention::read(&mut reader))?;
+                let row = mention.and_then(|Mention { cell, row, .. }| {
+                    let mark = cells.get(cell as usize).ok_or(NO_SUCH_CELL)?;
+                    Ok((mark.key(keys), handles[cell as usize], row.row()))
+                });
+                row.map_err(|error| outcome = Err(error)).ok()
+            },
+        );
         store.write(facts.epoch, returned.fuse());
         outcome
     }
+}
+
+/// Picks cells with no branch, as their marks come in no order that a processor could learn.
+#[inline(always)]
+fn cells_that(marks: &[Mark], is_wanted: impl Fn(&Mark) -> bool) -> Vec<Cell> {
+    let (mut cells, mut count) = (vec![0; marks.len()], 0_usize);
+    for (cell, mark) in marks.iter().enumerate() {
+        cells[count] = cell as Cell;
+        count = count.wrapping_add(is_wanted(mark).into());
+    }
+    cells.truncate(count);
+    cells
+}
+
+/// Some rising cells, each with its handle.
+#[inline(always)]
+fn handles_of<'a>(
+    cells: &'a [Cell],
+    handles: &'a mut [RowHandle],
+) -> impl Iterator<Item = (usize, &'a mut RowHandle)> {
+    let (mut handles, mut next) = (handles.iter_mut(), 0);
+    cells.iter().map(move |&cell| {
+        let skipped = cell as usize - std::mem::replace(&mut next, cell as usize + 1);
+        (cell as usize, handles.nth(skipped).expect("each cell has a handle"))
+    })
 }

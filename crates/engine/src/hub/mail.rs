@@ -107,6 +107,12 @@ fn split(body: Spillable) -> Result<Pieces, Malformed> {
     Ok(pieces)
 }
 
+/// Cuts one buffer into the pieces that end at these places.
+pub(super) fn cut_at(all: Bytes, ends: Vec<usize>) -> Pieces {
+    let mut start = 0;
+    ends.into_iter().map(|end| all.slice(std::mem::replace(&mut start, end)..end)).collect()
+}
+
 /// Replicas that disagree can make a payload with another shape than its receiver expects.
 pub(super) const MISSHAPEN: Malformed = Malformed("a payload has too many or too few pieces");
 

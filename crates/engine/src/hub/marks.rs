@@ -9,10 +9,13 @@
 //! epochs may write are read past that, in order.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_api::erased::slot_of;
+use ledgerline_api::erased::{
+    Front, TableId, append_short, prefetch, prefetch_after, slot_of, table_of,
+};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,10 +31,14 @@ use crate::transaction::Key;
 const MOST_KEY_BYTES: usize = 1 << 30;
 /// The memory of a forgotten epoch is kept if its keys and rows took no more than this each, for so many epochs.
 const USUAL_CELL_BYTES: usize = 128;
+/// Only for sizing an epoch's table.
+const USUAL_KEY_BYTES: usize = 10;
 const MOST_SPARES: usize = 2;
 const NO_CELL: Cell = Cell::MAX;
-/// With so many bits for each place of an epoch's table, about one other key in 50 passes its filter.
-const FILTER_BITS_PER_PLACE: usize = 16;
+/// With so many bits for each bucket of an epoch's table, at most one other key in 32 passes its filter.
+const FILTER_BITS_PER_BUCKET: usize = 32;
+/// The earlier epochs' hashes are sifted so many at a time.
+const SIFTED_HASHES: usize = 256;
 
 pub(super) struct Marks {
     slots: Range<u16>,
@@ -43,22 +50,13 @@ pub(super) struct Marks {
     scopes: ScopeMarks,
 }
 
-/// One use of a key.
-#[derive(Clone, Copy)]
-struct Use {
-    hash: u32,
-    key_start: u32,
-    key_bytes: u16,
-    writes: bool,
-}
-
 /// Finds the cells of the epoch that is being marked.
 struct Index {
-    /// Open addressing, at most half full.
-    places: Vec<Cell>,
-    /// Each cell's hash.
-    hashes: Vec<u32>,
-    /// A bit for each of those.
+    /// The last cell of each bucket. Adding a cell takes no search, and so no branch.
+    buckets: Vec<Cell>,
+    /// Each cell's hash, and the cell before it in its bucket.
+    links: Vec<(u32, Cell)>,
+    /// A bit for each hash.
     filter: Vec<u64>,
 }
 
@@ -79,18 +77,22 @@ pub(super) struct Marked {
     pub are_early_rows_stored: bool,
     /// Whether those are too large to keep once the epoch has settled. It is known with the early returns.
     pub is_large: bool,
-    /// The hash and the cell of each key that it may write.
-    written: Vec<(u32, Cell)>,
+    /// The hash and the cell of each key that it may write, and no later epoch may.
+    written_hashes: Vec<u32>,
+    written_cells: Vec<Cell>,
+    /// The cells that the hub gets from the owner. They are known once the epoch is lent.
+    pub shared: Vec<Cell>,
     /// The cells that are scopes.
     pub scopes: Vec<Cell>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Mark {
     key_start: u32,
     key_bytes: u16,
     /// How many times the epoch uses the key, as far as this type can count.
     pub uses: u16,
+    pub table: TableId,
     pub may_write: bool,
     pub state: State,
     /// If the row is inherited, the last earlier epoch that may write it, and its cell there.
@@ -103,10 +105,9 @@ pub(super) struct Mark {
 }
 
 /// Where the newest value of a cell's row is.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
     /// In the store, and it is yet to be read.
-    #[default]
     Unread,
     /// In the store, and in the epoch's `rows`.
     Read,
@@ -128,7 +129,7 @@ impl Mark {
     pub fn is_shared(&self) -> bool {
         let may_write = self.may_write && !planted!("a-row-with-one-writer-is-private");
         matches!(self.state, State::Inherited | State::Withheld | State::Scope)
-            || may_write && self.uses > 1
+            | (may_write & (self.uses > 1))
     }
 
     #[inline]
@@ -142,42 +143,82 @@ impl Mark {
         Some(&rows[self.row_start as usize..self.row_end as usize]).filter(|row| !row.is_empty())
     }
 
-    #[inline]
+    /// The same, to be copied into a payload.
+    #[inline(always)]
+    pub fn front<'a>(&self, rows: &'a [u8]) -> Front<'a> {
+        let bytes = self.row_end.wrapping_sub(self.row_start) as usize;
+        Front::new(&rows[self.row_start as usize..], bytes).expect("the row was set")
+    }
+
+    /// Its lane has either changed the row, which then lies at this place in the epoch's `rows`, or passed it on.
+    #[inline(always)]
+    pub fn note_return(&mut self, (is_changed, place): (bool, Range<u32>)) {
+        self.state = select_unpredictable(is_changed, State::Changed, State::Passed);
+        self.row_start = select_unpredictable(is_changed, place.start, self.row_start);
+        self.row_end = select_unpredictable(is_changed, place.end, self.row_end);
+    }
+
+    #[inline(always)]
     pub fn set_row(&mut self, row: Row, state: State, rows: &mut Vec<u8>) {
         (self.row_start, self.state) = (rows.len() as u32, state);
-        rows.extend_from_slice(row.unwrap_or_default());
+        prefetch_after(rows, rows.len(), 1);
+        row.into_iter().for_each(|row| append_short(rows, row));
         self.row_end = u32::try_from(rows.len()).expect("a range lends under 4 GiB in an epoch");
     }
 }
 
 impl Index {
     fn new(uses: usize) -> Index {
-        let places = (2 * uses).next_power_of_two().max(4);
-        let filter = vec![0; places * FILTER_BITS_PER_PLACE / u64::BITS as usize];
-        Index { places: vec![NO_CELL; places], hashes: Vec::with_capacity(uses), filter }
+        let buckets = uses.next_power_of_two().max(2);
+        let filter = vec![0; buckets * FILTER_BITS_PER_BUCKET / u64::BITS as usize];
+        Index { buckets: vec![NO_CELL; buckets], links: Vec::with_capacity(uses), filter }
     }
 
-    /// The first cell with this hash that `is_it`, or else the free place for it.
+    /// The cell with this hash that `is_it`.
     #[inline(always)]
-    fn find(&self, hash: u32, is_it: impl Fn(Cell) -> bool) -> Result<Cell, usize> {
-        let mut place = hash as usize;
+    fn find(&self, hash: u32, is_it: impl Fn(Cell) -> bool) -> Option<Cell> {
+        let mut cell = self.buckets[self.bucket_of(hash)];
         loop {
-            place &= self.places.len() - 1;
-            match self.places[place] {
-                NO_CELL => return Err(place),
-                cell if self.hashes[cell as usize] == hash && is_it(cell) => return Ok(cell),
-                _ => place += 1,
+            let &(its_hash, before) = self.links.get(cell as usize)?;
+            if its_hash == hash && is_it(cell) {
+                return Some(cell);
             }
+            cell = before;
         }
     }
 
     #[inline(always)]
-    fn add(&mut self, hash: u32, place: usize) -> Cell {
-        let (cell, word) = (self.hashes.len() as Cell, self.word_of(hash));
-        self.places[place] = cell;
-        self.hashes.push(hash);
+    fn add(&mut self, hash: u32) -> Cell {
+        let (cell, bucket, word) =
+            (self.links.len() as Cell, self.bucket_of(hash), self.word_of(hash));
+        self.links.push((hash, std::mem::replace(&mut self.buckets[bucket], cell)));
         self.filter[word] |= 1 << (hash % u64::BITS);
         cell
+    }
+
+    #[inline(always)]
+    fn bucket_of(&self, hash: u32) -> usize {
+        hash.rotate_right(16) as usize & self.buckets.len().wrapping_sub(1)
+    }
+
+    /// Gives `each` the rising places of those hashes that some cell has.
+    #[inline(always)]
+    fn sift(&self, hashes: &[u32], mut each: impl FnMut(usize)) {
+        let mut passed = [0_u8; SIFTED_HASHES];
+        for (first, some) in (0..).step_by(SIFTED_HASHES).zip(hashes.chunks(SIFTED_HASHES)) {
+            prefetch_after(some, 0, size_of::<[u32; SIFTED_HASHES]>() / 64);
+            // This has no branch that depends on a hash.
+            let mut count = 0_usize;
+            for (place, &hash) in some.iter().enumerate() {
+                passed[count % SIFTED_HASHES] = place as u8;
+                count = count.wrapping_add(self.may_have(hash).into());
+            }
+            for place in passed[..count].iter().map(|&place| first + usize::from(place)) {
+                if self.find(hashes[place], |_| true).is_some() {
+                    each(place);
+                }
+            }
+        }
     }
 
     #[inline(always)]
@@ -187,7 +228,7 @@ impl Index {
 
     #[inline(always)]
     fn word_of(&self, hash: u32) -> usize {
-        (hash / u64::BITS) as usize & (self.filter.len() - 1)
+        (hash / u64::BITS) as usize & self.filter.len().wrapping_sub(1)
     }
 }
 
@@ -200,41 +241,89 @@ impl Marks {
     /// Gives the next epoch's keys their cells. There is a piece for each chunk.
     pub fn mark(&mut self, facts: Facts, pieces: &[Bytes]) -> Result<(), Malformed> {
         let mut marked = Marked { facts, ..self.spare.pop().unwrap_or_default() };
-        let uses = self.read_uses(pieces, &mut marked)?;
+        let index = self.give_cells(pieces, &mut marked)?;
         let mut reach = (facts.epoch.0 - facts.lent_after.0 - 1) as usize;
         reach = reach.saturating_sub(planted!("a-mark-leaves-an-epoch-early").into());
-        let window = self.epochs.iter().rev().take(reach);
-        if !uses.is_empty() {
-            let index = marked.give_cells(&uses);
-            (1..).zip(window.clone()).for_each(|earlier| marked.inherit(&index, earlier));
+        let first = self.epochs.len().saturating_sub(reach);
+        if !marked.cells.is_empty() {
+            marked.inherit(&index, &mut Vec::from_iter(self.epochs.range_mut(first..)));
         }
-        self.scopes.mark(&mut marked, window);
+        self.scopes.mark(&mut marked, self.epochs.range(first..).rev());
         self.epochs.push_back(marked);
         Ok(())
     }
 
-    fn read_uses(&self, pieces: &[Bytes], marked: &mut Marked) -> Result<Vec<Use>, Malformed> {
+    /// Gives each distinct key a cell.
+    fn give_cells(&self, pieces: &[Bytes], marked: &mut Marked) -> Result<Index, Malformed> {
         let bytes: usize = pieces.iter().map(Bytes::len).sum();
         if bytes > MOST_KEY_BYTES {
             return Err(Malformed("an epoch has too many keys"));
         }
-        let mut uses = Vec::with_capacity(bytes / 8);
+        let Marked { facts, keys, cells, uses, chunk_ends, .. } = marked;
+        pieces.iter().for_each(|piece| keys.extend_from_slice(piece));
+        let expected = (bytes / USUAL_KEY_BYTES).min(facts.keys);
+        cells.reserve(expected);
+        uses.reserve(expected);
+        let (mut index, mut end) = (Index::new(expected), 0);
         for piece in pieces {
-            let start = marked.keys.len();
-            marked.keys.extend_from_slice(piece);
-            let mut reader = Reader(&marked.keys[start..]);
+            let mut reader = Reader(&keys[end..][..piece.len()]);
+            end += piece.len();
             while !reader.is_empty() {
                 let Key { bytes: key, writes } = Key::read(&mut reader)?;
+                let hash = xxh3_64_with_seed(key, self.seed) as u32;
+                let is_same = |cell: Cell| cells[cell as usize].key(keys) == key;
+                if index.may_have(hash)
+                    && let Some(cell) = index.find(hash, is_same)
+                {
+                    let mark = &mut cells[cell as usize];
+                    mark.uses = mark.uses.saturating_add(1);
+                    mark.may_write |= writes;
+                    uses.push(cell);
+                    continue;
+                }
                 if !self.slots.contains(&slot_of(key)) {
                     return Err(Malformed("a key has come to another range"));
                 }
-                let key_start = (marked.keys.len() - reader.0.len() - key.len()) as u32;
-                let hash = xxh3_64_with_seed(key, self.seed) as u32;
-                uses.push(Use { hash, key_start, key_bytes: key.len() as u16, writes });
+                prefetch_after(cells, cells.len(), 1);
+                prefetch_after(uses, uses.len(), 1);
+                cells.push(Mark {
+                    key_start: (end - reader.0.len() - key.len()) as u32,
+                    key_bytes: key.len() as u16,
+                    uses: 1,
+                    table: table_of(key),
+                    may_write: writes,
+                    state: State::Unread,
+                    written_epochs_ago: 0,
+                    written_cell: 0,
+                    row_start: 0,
+                    row_end: 0,
+                    copies_before: 0,
+                });
+                uses.push(index.add(hash));
             }
-            marked.chunk_ends.push(uses.len() as u32);
+            chunk_ends.push(uses.len() as u32);
         }
-        Ok(uses)
+        let Marked { cells, handles, written_hashes, written_cells, .. } = marked;
+        handles.resize(cells.len(), RowHandle::default());
+        written_cells.extend((0..).zip(&*cells).filter(|it| it.1.may_write).map(|it| it.0));
+        written_hashes.extend(written_cells.iter().map(|&cell| index.links[cell as usize].0));
+        Ok(index)
+    }
+
+    /// Asks for the marks and rows that supplying an epoch's shared cells will need.
+    pub fn prefetch_shared(&self, epoch: Epoch) {
+        let Marked { cells, shared, rows, .. } = self.of(epoch);
+        shared.iter().for_each(|&cell| prefetch(cells, cell as usize));
+        let marks = shared.iter().map(|&cell| &cells[cell as usize]);
+        let earlier = |mark: &Mark| self.of(epoch.minus(mark.written_epochs_ago.into()));
+        for mark in marks.clone() {
+            prefetch(&earlier(mark).cells, mark.written_cell as usize);
+            prefetch(rows, mark.row_start as usize);
+        }
+        for mark in marks {
+            let Marked { cells, rows, .. } = earlier(mark);
+            prefetch(rows, cells[mark.written_cell as usize].row_start as usize);
+        }
     }
 
     /// An epoch that has been marked, and not forgotten.
@@ -263,7 +352,8 @@ impl Marks {
             marked.uses.clear();
             marked.chunk_ends.clear();
             marked.rows.clear();
-            marked.written.clear();
+            marked.written_hashes.clear();
+            marked.written_cells.clear();
             marked.scopes.clear();
             marked.are_early_rows_stored = false;
             self.spare.push(marked);
@@ -272,66 +362,41 @@ impl Marks {
 }
 
 impl Marked {
-    /// Gives each distinct key a cell.
-    fn give_cells(&mut self, uses: &[Use]) -> Index {
-        let (keys, cells, mut index) = (&self.keys, &mut self.cells, Index::new(uses.len()));
-        cells.reserve(uses.len());
-        self.uses.extend(uses.iter().map(|&Use { hash, key_start, key_bytes, writes }| {
-            let key = || &keys[key_start as usize..][..key_bytes.into()];
-            match index.find(hash, |cell| cells[cell as usize].key(keys) == key()) {
-                Ok(cell) => {
-                    let mark = &mut cells[cell as usize];
-                    mark.uses = mark.uses.saturating_add(1);
-                    mark.may_write |= writes;
-                    cell
-                }
-                Err(place) => {
-                    cells.push(Mark {
-                        key_start,
-                        key_bytes,
-                        uses: 1,
-                        may_write: writes,
-                        ..Mark::default()
-                    });
-                    index.add(hash, place)
-                }
-            }
-        }));
-        self.handles.resize(cells.len(), RowHandle::default());
-        let hashed = index.hashes.iter().copied().zip(0..).zip(&*cells);
-        self.written.extend(hashed.filter(|(_, mark)| mark.may_write).map(|(hashed, _)| hashed));
-        index
-    }
-
-    /// Notes the rows that an earlier epoch may write. The later ones of the window must have come first.
-    fn inherit(&mut self, index: &Index, (epochs_ago, earlier): (u8, &Marked)) {
-        // This has no branch that depends on a hash.
-        let (mut passed, mut count) = (vec![(0, 0); earlier.written.len() + 1], 0);
-        for &(hash, cell) in &earlier.written {
-            passed[count] = (hash, cell);
-            count += usize::from(index.may_have(hash));
+    /// Notes the rows that an earlier epoch may write. The `window` is oldest first.
+    fn inherit(&mut self, index: &Index, window: &mut [&mut Marked]) {
+        // The earlier keys are not in the cache. So all likely ones are found first, and their loads overlap.
+        let mut likely = Vec::with_capacity(self.cells.len() / 2);
+        for (age, earlier) in window.iter().rev().enumerate() {
+            index.sift(&earlier.written_hashes, |place| {
+                prefetch(&earlier.written_cells, place);
+                likely.push((window.len() - 1 - age, place));
+            });
         }
-        let Marked { keys, cells, .. } = self;
-        let is_open =
-            |mark: &Mark| mark.state == State::Unread || planted!("an-older-writer-hides-a-newer");
-        passed.truncate(count);
-        passed.retain(|&(hash, _)| index.find(hash, |cell| is_open(&cells[cell as usize])).is_ok());
-        // The earlier keys are not in the cache, and these loads of them overlap.
-        let their_keys =
-            passed.iter().map(|&(_, cell)| earlier.cells[cell as usize].key(&earlier.keys));
-        let their_keys = Vec::from_iter(their_keys.map(|key| (key, key[0])));
-        for ((hash, written_cell), (key, table)) in passed.into_iter().zip(their_keys) {
-            let is_same = |own: &[u8]| own[0] == table && own == key;
-            if let Ok(cell) = index.find(hash, |cell| is_same(cells[cell as usize].key(keys)))
-                && let mark = &mut cells[cell as usize]
-                && is_open(mark)
-            {
-                *mark = Mark {
-                    state: State::Inherited,
-                    written_epochs_ago: epochs_ago,
-                    written_cell,
-                    ..*mark
-                };
+        for &(epoch, place) in &likely {
+            prefetch(&window[epoch].cells, window[epoch].written_cells[place] as usize);
+        }
+        for &(epoch, place) in &likely {
+            let Marked { keys, cells, written_cells, .. } = &*window[epoch];
+            prefetch(keys, cells[written_cells[place] as usize].key_start as usize);
+        }
+        let (Marked { keys, cells, .. }, epochs) = (self, window.len());
+        // Newer writers come last and prevail, and a removal moves no place that is still to come.
+        for (epoch, place) in likely.into_iter().rev() {
+            let earlier = &mut *window[epoch];
+            let written_cell = earlier.written_cells[place];
+            let key = earlier.cells[written_cell as usize].key(&earlier.keys);
+            let is_same = |cell: Cell| cells[cell as usize].key(keys) == key;
+            let Some(cell) = index.find(earlier.written_hashes[place], is_same) else { continue };
+            let (mark, hides) =
+                (&mut cells[cell as usize], planted!("an-older-writer-hides-a-newer"));
+            if !(hides && mark.state == State::Inherited) {
+                (mark.state, mark.written_cell) = (State::Inherited, written_cell);
+                mark.written_epochs_ago = (epochs - epoch) as u8;
+            }
+            // Any window that has the earlier epoch will have this one too.
+            if mark.may_write && !hides {
+                earlier.written_hashes.swap_remove(place);
+                earlier.written_cells.swap_remove(place);
             }
         }
     }

@@ -19,6 +19,7 @@ mod cells;
 mod chunk;
 mod facts;
 mod host;
+mod keys;
 mod lane;
 mod lender;
 mod loans;

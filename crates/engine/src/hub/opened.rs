@@ -40,7 +40,10 @@ impl<'a> Opened<'a> {
         self,
         mut each: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        self.each_access(|key, _| each(key))
+        self.each_access(
+            #[inline(always)]
+            |key, _| each(key),
+        )
     }
 
     /// The same, each with whether it may be written.

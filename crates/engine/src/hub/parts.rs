@@ -12,10 +12,11 @@ use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::{Epoch, LaneId};
 
 use super::Product;
-use super::cells::Mention;
+use super::cells::{Kind, Mention};
 use super::opened::Opened;
 use super::runner::Runner;
 use super::shared::Run;
+use super::slice::Carrier;
 use super::work::{CellNumbers, Work};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
@@ -27,7 +28,7 @@ pub(super) const EVERY_PART: u8 = MOST_PARTS as u8;
 const MOST_EIGHTHS: usize = 7;
 const NOBODY: u32 = u32::MAX;
 
-/// The part of each transaction and cell. By default there is one part, and both lists are empty.
+/// The part of each transaction, and of each cell that is not a transaction's own. By default there is one part, and both lists are empty.
 #[derive(Default)]
 pub(super) struct Parting {
     pub of_transaction: Vec<u8>,
@@ -45,15 +46,22 @@ impl Parting {
             if !matches!(transaction, Opened::Event(..)) {
                 groups.join(own, *first_read.get_or_insert(own));
             }
-            transaction.each_access(|key, writes| {
-                let cell = cells.for_key(key, Mention::read(mentions)?.cell)?;
-                match writers[cell] {
-                    NOBODY if writes => writers[cell] = own,
-                    NOBODY => read.push((own, cell)),
-                    writer => groups.join(own, writer),
-                }
-                Ok(())
-            })
+            transaction.each_access(
+                #[inline(always)]
+                |key, writes| {
+                    let mention = Mention::read(mentions)?;
+                    if mention.kind == Kind::Own {
+                        return Ok(());
+                    }
+                    let cell = cells.for_key(key, mention.cell)?;
+                    match writers[cell] {
+                        NOBODY if writes => writers[cell] = own,
+                        NOBODY => read.push((own, cell)),
+                        writer => groups.join(own, writer),
+                    }
+                    Ok(())
+                },
+            )
         })?;
         for (reader, cell) in
             read.into_iter().filter(|_| !planted!("a-reader-runs-beside-a-later-writer"))
@@ -141,6 +149,8 @@ pub(crate) struct Fork {
     pub(super) epoch: Epoch,
     pub(super) parts: usize,
     room_bytes: usize,
+    /// Each part's rows are carried over on its own thread.
+    carrier: Arc<Carrier>,
     state: Arc<Mutex<Forked>>,
 }
 
@@ -152,7 +162,11 @@ struct Forked {
 }
 
 impl Fork {
-    pub(super) fn new(run: Box<Run>, runners: Vec<Runner>, room_bytes: usize) -> Fork {
+    pub(super) fn new(
+        run: Box<Run>,
+        (runners, carrier): (Vec<Runner>, Carrier),
+        room_bytes: usize,
+    ) -> Fork {
         let (epoch, parts) = (run.epoch(), runners.len());
         let applied = runners.iter().map(|_| None).collect();
         let waiting = runners.into_iter().enumerate().rev().collect();
@@ -160,6 +174,7 @@ impl Fork {
             epoch,
             parts,
             room_bytes,
+            carrier: carrier.into(),
             state: Arc::new(Forked { run: Some(run), waiting, applied }.into()),
         }
     }
@@ -174,6 +189,7 @@ impl Fork {
             let Some((part, mut runner)) = self.lock().waiting.pop() else {
                 return Ok(Product::Nothing);
             };
+            self.carrier.fill(part, &mut runner)?;
             runner.run((runner.len(), self.room_bytes), None, setup, guard)?;
             let mut forked = self.lock();
             forked.applied[part] = Some(runner);

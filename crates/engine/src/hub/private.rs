@@ -3,22 +3,27 @@
 //! A transaction that has been lent all its rows is *private*: it commutes with every other in the window,
 //! so it runs here and now. The others are passed to the hub, with the rows that they have been lent.
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
-use ledgerline_api::erased::Slot;
+use ledgerline_api::erased::{Front, Slot, prefetch, prefetch_after, prefetch_all};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Reader};
 
-use super::cells::{Cell, Lent, Mention, NO_SUCH_CELL, Row};
+use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
 use super::chunk::Chunk;
 use super::facts::Facts;
-use super::mail::Pieces;
+use super::keys::Use;
+use super::mail::{MISSHAPEN, Pieces};
 use super::opened::Opened;
 use super::runner::{Outcomes, Runner, SpareFrames};
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 
 /// About what a mention of a cell takes, with its row.
-const USUAL_MENTION_BYTES: usize = 16;
+const USUAL_MENTION_BYTES: usize = 12;
+/// A full chunk is run in so many groups, one after the other in the same frame, which thus stays in the cache.
+const GROUPS_PER_CHUNK: usize = 32;
 
 /// What came of a chunk.
 pub(crate) struct Ran {
@@ -32,28 +37,42 @@ pub(crate) struct Ran {
     pub(super) early: Pieces,
 }
 
-/// A chunk's transactions, parted into the private ones and the others.
-struct Sorting<'a> {
+/// What a chunk has been lent, and what it gives back.
+struct Loans<'a> {
     /// For each range.
-    lenders: Vec<Lender<'a>>,
-    runner_of: Vec<u16>,
-    work: Vec<u8>,
-    /// The rows that private transactions may write.
-    own: Vec<(u16, Cell, Slot)>,
+    pieces: &'a [Bytes],
+    early: Vec<Vec<u8>>,
+    /// For each [place](Use::place).
+    lent: Vec<Lent>,
+    copies: Vec<Copied<'a>>,
+    /// The size of the rows that private transactions have been given.
+    used_bytes: usize,
 }
 
-struct Lender<'a> {
-    loan: Reader<'a>,
-    copies: Vec<Copied<'a>>,
-    early: Vec<u8>,
+/// A [`Mention`] in a loan. Every copy is noted, and stands here as [`Kind::Again`].
+#[derive(Clone, Copy)]
+struct Lent {
+    kind: Kind,
+    cell: Cell,
+    row_start: u32,
+    row_bytes: u32,
 }
 
 /// A row that nobody may write.
 struct Copied<'a> {
     cell: Cell,
-    row: Row<'a>,
-    slot: Option<Slot>,
+    row: Front<'a>,
+    /// The last group that has used it, and its slot there.
+    slot: Option<(usize, Slot)>,
     is_at_hub: bool,
+}
+
+/// One of a group's transactions.
+struct Member<'a> {
+    bytes: &'a [u8],
+    uses: &'a [Use],
+    /// If it is private, where its slots begin among the group's.
+    first_slot: Option<usize>,
 }
 
 /// Runs the private transactions until they have produced `room_bytes`. It passes any later ones to the hub
@@ -64,119 +83,154 @@ pub(super) fn run(
     chunk: &Chunk,
     loans: &[Bytes],
 ) -> Result<Ran, Unfinished> {
-    let mut runner = Runner::new(setup, facts, spares);
-    let mut sorting = sort(setup, (lane, chunk, loans), usize::MAX, &mut runner)?;
-    runner.run((runner.len(), room_bytes), None, setup, guard)?;
-    if runner.ran() < runner.len() {
-        // The transactions that have run get the same slots again.
-        sorting = sort(
-            setup,
-            (lane, chunk, loans),
-            runner.ran(),
-            &mut Runner::new(setup, facts, spares),
-        )?;
-    }
-    let (Sorting { mut lenders, runner_of, work, own }, frame) = (sorting, runner.frame());
-    for (range, cell, slot) in own.into_iter().filter(|&(.., slot)| frame.is_changed(slot)) {
-        Mention { cell, row: Some(frame.row(slot)) }.write(&mut lenders[usize::from(range)].early);
-    }
-    let early = lenders.into_iter().map(|lender| lender.early.into()).collect();
-    Ok(Ran { outcomes: runner.outcomes(setup), runner_of, work: work.into(), early })
-}
-
-/// Adds up to `most` private transactions to the runner, and passes on all others.
-fn sort<'a>(
-    setup: &Setup,
-    (lane, chunk, loans): (LaneId, &Chunk, &'a [Bytes]),
-    mut most: usize,
-    runner: &mut Runner,
-) -> Result<Sorting<'a>, Malformed> {
-    let lender = |loan: &'a Bytes| {
-        let early = Vec::with_capacity(loan.len() * 2);
-        Lender { loan: Reader(loan), copies: Vec::new(), early }
-    };
-    let mut sorting = Sorting {
-        lenders: loans.iter().map(lender).collect(),
-        runner_of: Vec::with_capacity(chunk.ends.len()),
-        work: Vec::with_capacity(
-            (chunk.transactions.len() + USUAL_MENTION_BYTES * chunk.uses.len()) * 3 / 4,
-        ),
-        own: Vec::with_capacity(chunk.uses.len()),
-    };
-    let (mut start, mut lent, mut slots) = ((0, 0), Vec::new(), Vec::new());
-    for &end in &chunk.ends {
-        let (transaction, uses) =
-            (&chunk.transactions[start.0..end.0], &chunk.uses[start.1..end.1]);
-        start = end;
-        lent.clear();
-        let mut is_private = most > 0;
-        for &(range, _) in uses {
-            let next = sorting.lenders[usize::from(range)].next()?;
-            is_private &= !matches!(next, Lent::Shared(_));
-            lent.push(next);
-        }
-        let opened =
-            is_private.then(|| Opened::read(lane, &mut Reader(transaction))).transpose()?;
-        let Some(opened) = opened.filter(|it| !matches!(it, Opened::Undeclared(..))) else {
-            sorting.runner_of.push(1);
-            sorting.work.extend_from_slice(transaction);
-            for (&(range, _), &lent) in uses.iter().zip(&lent) {
-                sorting.lenders[usize::from(range)].pass(lent).write(&mut sorting.work);
-            }
-            continue;
-        };
+    let mut loans = Loans::read(loans, &chunk.keys.counts)?;
+    let (mut runner, mut room_bytes) = (Runner::new(setup, facts, spares), Some(room_bytes));
+    let mut runner_of = Vec::with_capacity(chunk.ends.len());
+    let mut work =
+        Vec::with_capacity(chunk.transactions.len() + USUAL_MENTION_BYTES * chunk.facts.keys);
+    let mut bodies = Vec::with_capacity(16 * chunk.ends.len());
+    let (mut writes, mut produced_bytes) = (0_u128, 0);
+    let (mut members, mut slots, mut start) = (Vec::new(), Vec::new(), (0, 0));
+    let group_size = (setup.layout.limits.chunk_events / GROUPS_PER_CHUNK).max(2);
+    for (group, ends) in chunk.ends.chunks(group_size).enumerate() {
+        members.clear();
         slots.clear();
-        for (&(range, table), &lent) in uses.iter().zip(&lent) {
-            slots.push(match lent {
-                Lent::Own(cell, row) => {
-                    let slot = runner.add_row(table, row);
-                    sorting.own.push((range, cell, slot));
-                    slot
-                }
-                Lent::Again(place) => {
-                    let copy = &mut sorting.lenders[usize::from(range)].copies[place as usize];
-                    *copy.slot.get_or_insert_with(|| runner.add_row(table, copy.row))
-                }
-                Lent::Shared(_) | Lent::Copy(..) => {
-                    unreachable!("it is private, and its copies are noted")
-                }
-            });
+        for used in &chunk.keys.uses[start.1..ends[ends.len() - 1].1] {
+            prefetch(&loans.lent, used.place as usize);
         }
-        runner.add(opened, &slots, setup)?;
-        sorting.runner_of.push(0);
-        most -= 1;
+        for &end in ends {
+            prefetch_after(&chunk.transactions, start.0, 3);
+            prefetch(&chunk.keys.uses, start.1 + (end.1 - start.1) * group_size);
+            let bytes = &chunk.transactions[start.0..end.0];
+            let uses = &chunk.keys.uses[start.1..end.1];
+            let mut first_slot = None;
+            if room_bytes.is_some()
+                && loans.are_all_here(uses)
+                && let opened = Opened::read(lane, &mut Reader(bytes))?
+                && !matches!(opened, Opened::Undeclared(..))
+            {
+                let first = *first_slot.insert(slots.len());
+                for &used in uses {
+                    slots.push(loans.add_row(used, group, &mut runner));
+                }
+                runner.add(opened, &slots[first..], setup)?;
+            }
+            members.push(Member { bytes, uses, first_slot });
+            start = end;
+        }
+        runner.run((runner.len(), room_bytes.unwrap_or(0)), None, setup, guard)?;
+        let mut ran = 0..runner.ran();
+        for Member { bytes, uses, first_slot } in &members {
+            let first_slot = first_slot.filter(|_| ran.next().is_some());
+            runner_of.push(first_slot.is_none().into());
+            match first_slot {
+                Some(first) => loans.give_back(uses, &slots[first..], &runner),
+                None => loans.pass(bytes, uses, &mut work),
+            }
+        }
+        writes = writes.wrapping_add(runner.append_outcomes(&mut bodies, setup));
+        produced_bytes += runner.frame().produced_bytes();
+        room_bytes = room_bytes.and_then(|bytes| bytes.checked_sub(runner.produced_bytes()));
+        runner.begin_again(setup);
     }
-    Ok(sorting)
+    let weight = (loans.used_bytes + produced_bytes) as u64;
+    let outcomes = Outcomes { bodies: bodies.into(), weight, writes };
+    let early = loans.early.into_iter().map(Bytes::from).collect();
+    Ok(Ran { outcomes, runner_of, work: work.into(), early })
 }
 
-impl<'a> Lender<'a> {
-    /// What the next use of a key gets. Any copy is noted, and comes as [`Lent::Again`].
-    #[inline(always)]
-    fn next(&mut self) -> Result<Lent<'a>, Malformed> {
-        match Lent::read(&mut self.loan)? {
-            Lent::Copy(cell, row) => {
-                self.copies.push(Copied { cell, row, slot: None, is_at_hub: false });
-                Ok(Lent::Again(self.copies.len() as u32 - 1))
+impl<'a> Loans<'a> {
+    /// Each range has lent rows for so many uses.
+    fn read(pieces: &'a [Bytes], counts: &[u32]) -> Result<Loans<'a>, Malformed> {
+        let all: u32 = counts.iter().sum();
+        let (mut lent, mut copies) = (Vec::with_capacity(all as usize), Vec::new());
+        pieces.iter().for_each(|piece| prefetch_all(piece));
+        for (piece, &count) in pieces.iter().zip(counts) {
+            let (mut reader, first_copy) = (Reader(piece), copies.len() as u32);
+            let end = u32::try_from(piece.len()).or(Err(MISSHAPEN))?;
+            for _ in 0..count {
+                let Mention { mut kind, mut cell, row } = Mention::read(&mut reader)?;
+                if kind == Kind::Copy {
+                    copies.push(Copied { cell, row, slot: None, is_at_hub: false });
+                    (kind, cell) = (Kind::Again, copies.len() as u32 - 1);
+                } else if kind == Kind::Again {
+                    let place = first_copy.checked_add(cell);
+                    cell = place.filter(|&it| (it as usize) < copies.len()).ok_or(NO_SUCH_CELL)?;
+                }
+                let row_bytes = row.len() as u32;
+                let row_start = end - reader.0.len() as u32 - row_bytes;
+                lent.push(Lent { kind, cell, row_start, row_bytes });
             }
-            Lent::Again(place) if place as usize >= self.copies.len() => Err(NO_SUCH_CELL),
-            lent => Ok(lent),
+        }
+        let early = pieces.iter().map(|piece| Vec::with_capacity(2 * piece.len())).collect();
+        Ok(Loans { pieces, early, lent, copies, used_bytes: 0 })
+    }
+
+    #[inline(always)]
+    fn are_all_here(&self, uses: &[Use]) -> bool {
+        let is_here = |used: &Use| self.lent[used.place as usize].kind != Kind::AtHub;
+        uses.iter().fold(true, |are_here, used| are_here & is_here(used))
+    }
+
+    #[inline(always)]
+    fn get(&self, used: Use) -> Mention<'a> {
+        let Lent { kind, cell, row_start, row_bytes } = self.lent[used.place as usize];
+        let rest = &self.pieces[usize::from(used.range)][row_start as usize..];
+        Mention { kind, cell, row: Front::new(rest, row_bytes as usize).expect("it was read") }
+    }
+
+    /// Gives a private transaction's row a slot, unless it has one in this group.
+    #[inline(always)]
+    fn add_row(&mut self, used: Use, group: usize, runner: &mut Runner) -> Slot {
+        let Mention { kind, cell, row } = self.get(used);
+        if kind == Kind::Own {
+            self.used_bytes += row.len();
+            return runner.add_row(used.table, row);
+        }
+        let copy = &mut self.copies[cell as usize];
+        match copy.slot {
+            Some((last, slot)) if last == group => slot,
+            earlier => {
+                self.used_bytes += if earlier.is_none() { copy.row.len() } else { 0 };
+                copy.slot.insert((group, runner.add_row(used.table, copy.row))).1
+            }
         }
     }
 
-    /// What the hub is told of a row whose transaction it gets.
+    /// Returns the rows that a private transaction has changed.
     #[inline(always)]
-    fn pass(&mut self, lent: Lent<'a>) -> Mention<'a> {
-        match lent {
-            Lent::Shared(cell) => Mention { cell, row: None },
-            Lent::Own(cell, row) => {
-                Mention { cell, row: None }.write(&mut self.early);
-                Mention { cell, row: Some(row) }
+    fn give_back(&mut self, uses: &[Use], slots: &[Slot], runner: &Runner) {
+        let frame = runner.frame();
+        for (used, &slot) in uses.iter().zip(slots) {
+            let Lent { kind, cell, .. } = self.lent[used.place as usize];
+            if kind == Kind::Own && frame.is_changed(slot) {
+                let early = &mut self.early[usize::from(used.range)];
+                prefetch_after(early, early.len(), 1);
+                Mention { kind, cell, row: frame.front(slot) }.write(early);
             }
-            Lent::Again(place) => {
-                let Copied { cell, row, is_at_hub, .. } = &mut self.copies[place as usize];
-                Mention { cell: *cell, row: (!std::mem::replace(is_at_hub, true)).then_some(*row) }
+        }
+    }
+
+    /// Adds a transaction to the hub's work, with the rows that the hub lacks.
+    #[inline(always)]
+    fn pass(&mut self, transaction: &[u8], uses: &[Use], work: &mut Vec<u8>) {
+        prefetch_after(work, work.len(), 3);
+        work.extend_from_slice(transaction);
+        for &used in uses {
+            let mut mention = self.get(used);
+            if mention.kind == Kind::Again {
+                let Copied { cell, row, is_at_hub, .. } = &mut self.copies[mention.cell as usize];
+                mention = match std::mem::replace(is_at_hub, true) {
+                    true => Mention::bare(Kind::AtHub, *cell),
+                    false => Mention { kind: Kind::Copy, cell: *cell, row: *row },
+                };
             }
-            Lent::Copy(..) => unreachable!("its copies are noted"),
+            mention.write(work);
+            // Taking a mention back costs less than a branch would.
+            let early = &mut self.early[usize::from(used.range)];
+            let before = early.len();
+            Mention { kind: Kind::AtHub, row: mention.row.only_if(false), ..mention }.write(early);
+            early.truncate(select_unpredictable(mention.kind == Kind::Own, early.len(), before));
         }
     }
 }

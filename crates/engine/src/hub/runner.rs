@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Frame, LookUps, Progress, Slot, Span, TableId, table_of};
+use ledgerline_api::erased::{Frame, Front, LookUps, Progress, Slot, Span, TableId, table_of};
 use ledgerline_protocol::Scan;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -105,6 +105,26 @@ impl Runner {
         runner
     }
 
+    /// Forgets its transactions and rows, but not what its reads have taken of the epoch's share.
+    pub fn begin_again(&mut self, setup: &Setup) {
+        let settings = *self.frame().settings();
+        if !self.is_usual() {
+            self.frame = Some(Frame::new(setup.application.clone()));
+        }
+        self.frame_mut().begin(settings);
+        self.reads.clear();
+        self.read_slots.clear();
+        self.read_outcomes.clear();
+        self.read_ends.clear();
+        self.lent_bytes = 0;
+        self.event_bytes = 0;
+    }
+
+    /// Whether its frame is small enough to be used again.
+    fn is_usual(&self) -> bool {
+        self.event_bytes.max(self.lent_bytes + self.produced_bytes()) <= self.spare_bytes
+    }
+
     #[inline]
     pub fn frame(&self) -> &Frame {
         self.frame.as_ref().expect("a runner has a frame")
@@ -116,22 +136,37 @@ impl Runner {
     }
 
     /// Adds a slot.
-    #[inline]
-    pub fn add_row(&mut self, table: TableId, row: Option<&[u8]>) -> Slot {
-        self.lent_bytes += row.map_or(0, <[u8]>::len);
-        self.frame_mut().add_row(table, row)
+    #[inline(always)]
+    pub fn add_row(&mut self, table: TableId, row: Front) -> Slot {
+        self.lent_bytes += row.len();
+        self.frame_mut().add_front(table, row)
     }
 
     /// Fills a slot that no transaction has used yet.
-    #[inline]
-    pub fn set_row(&mut self, slot: Slot, row: Option<&[u8]>) {
-        self.lent_bytes += row.map_or(0, <[u8]>::len);
-        self.frame_mut().set_row(slot, row);
+    #[inline(always)]
+    pub fn set_row(&mut self, slot: Slot, row: Front) {
+        self.lent_bytes += row.len();
+        self.frame_mut().set_front(slot, row);
     }
 
     /// Adds a transaction, with a slot for each of its keys.
-    #[inline]
+    #[inline(always)]
     pub fn add(
+        &mut self,
+        transaction: Opened,
+        slots: &[Slot],
+        setup: &Setup,
+    ) -> Result<(), Malformed> {
+        let Opened::Event(head, packed) = transaction else {
+            return self.add_read(transaction, slots, setup);
+        };
+        self.event_bytes += packed.len();
+        let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
+        added.map_err(|_| Malformed("an event does not fit its stream or rows"))
+    }
+
+    #[inline(never)]
+    fn add_read(
         &mut self,
         transaction: Opened,
         slots: &[Slot],
@@ -141,12 +176,9 @@ impl Runner {
         let mut read =
             Read { events, slots: None, keys: Vec::new(), search: None, may_miss: false };
         match transaction {
-            Opened::Event(head, packed) => {
-                self.event_bytes += packed.len();
-                let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
-                return added.map_err(|_| Malformed("an event does not fit its stream or rows"));
+            Opened::Event(..) | Opened::Undeclared(..) => {
+                return Err(Malformed("an undeclared event was lent rows"));
             }
-            Opened::Undeclared(..) => return Err(Malformed("an undeclared event was lent rows")),
             Opened::Read(keys) => {
                 self.read_slots.extend_from_slice(slots);
                 read.slots = Some(start..self.read_slots.len());
@@ -325,10 +357,10 @@ impl Runner {
         Ok(Progress::Done)
     }
 
-    /// The outcomes of all transactions that have run.
-    pub fn outcomes(&self, setup: &Setup) -> Outcomes {
-        let all = (self.lent_bytes + self.frame().produced_bytes(), self.frame().applied());
-        Outcomes::of(&mut [Cursor::new(self)], std::iter::repeat_n(0, self.ran()), all, setup)
+    /// Appends the outcomes of all transactions that have run, and returns the digest of their writes.
+    pub fn append_outcomes(&self, bodies: &mut Vec<u8>, setup: &Setup) -> u128 {
+        let mut cursor = Cursor::new(self);
+        (0..self.ran()).fold(0, |writes, _| writes.wrapping_add(cursor.append_next(bodies, setup)))
     }
 }
 
@@ -342,6 +374,20 @@ pub(super) struct Cursor<'a> {
 impl Cursor<'_> {
     pub fn new(runner: &Runner) -> Cursor<'_> {
         Cursor { runner, events: 0, reads: 0 }
+    }
+
+    /// Appends the next transaction's outcome, and returns the digest of its writes.
+    #[inline]
+    fn append_next(&mut self, bodies: &mut Vec<u8>, setup: &Setup) -> u128 {
+        let Cursor { runner, events, reads } = self;
+        if runner.reads.get(*reads).is_some_and(|read| read.events == *events) {
+            let start = reads.checked_sub(1).map_or(0, |before| runner.read_ends[before]);
+            bodies.extend_from_slice(&runner.read_outcomes[start..runner.read_ends[*reads]]);
+            *reads += 1;
+            return 0;
+        }
+        *events += 1;
+        frames::finish(runner.frame(), setup, *events - 1, bodies)
     }
 }
 
@@ -369,8 +415,7 @@ fn changed_row(frame: &mut Frame, key: &[u8]) -> Option<Option<Vec<u8>>> {
 
 impl Drop for Runner {
     fn drop(&mut self) {
-        let bytes = self.event_bytes.max(self.lent_bytes + self.produced_bytes());
-        let is_usual = bytes <= self.spare_bytes;
+        let is_usual = self.is_usual();
         let mut spares = self.spares.0.lock().unwrap_or_else(PoisonError::into_inner);
         if is_usual && spares.len() < MOST_SPARE_FRAMES {
             spares.extend(self.frame.take());
@@ -387,23 +432,13 @@ impl Outcomes {
         (all_bytes, all_events): (usize, usize),
         setup: &Setup,
     ) -> Outcomes {
-        let (mut bodies, mut writes, mut count) = (Vec::with_capacity(32 * parts.len()), 0_u128, 0);
+        let events = |cursors: &[Cursor]| cursors.iter().map(|cursor| cursor.events).sum::<usize>();
+        let (mut bodies, mut writes) = (Vec::with_capacity(32 * parts.len()), 0_u128);
+        let earlier_events = events(cursors);
         for part in parts {
-            let Cursor { runner, events, reads } = &mut cursors[part];
-            if runner.reads.get(*reads).is_some_and(|read| read.events == *events) {
-                let start = reads.checked_sub(1).map_or(0, |before| runner.read_ends[before]);
-                bodies.extend_from_slice(&runner.read_outcomes[start..runner.read_ends[*reads]]);
-                *reads += 1;
-            } else {
-                writes = writes.wrapping_add(frames::finish(
-                    runner.frame(),
-                    setup,
-                    *events,
-                    &mut bodies,
-                ));
-                (*events, count) = (*events + 1, count + 1);
-            }
+            writes = writes.wrapping_add(cursors[part].append_next(&mut bodies, setup));
         }
+        let count = events(cursors) - earlier_events;
         Outcomes {
             bodies: bodies.into(),
             weight: (all_bytes * count / all_events.max(1)) as u64,

@@ -99,7 +99,7 @@ pub(super) fn begin(
     };
     if turnstile.is_early(ticket) {
         slice.runners.iter_mut().try_for_each(|runner| runner.prepare(guard))?;
-        slice.carry(&turnstile.kept())?;
+        slice.take_carried(turnstile.kept()).fill_all(&mut slice.runners)?;
     }
     let (turn, asked, looked_up) = (None, Vec::new(), LookedUp::new(setup));
     let run = Run {
@@ -132,7 +132,7 @@ impl Run {
         guard: &dyn Guard,
     ) -> Result<Product, Unfinished> {
         let kept = self.turn.as_ref().expect("its turn has come").kept();
-        self.slice.carry(&kept)?;
+        let carrier = self.slice.take_carried(kept);
         // The rest are of epochs that were too large to keep, and have returned them.
         for Carried { slot, .. } in std::mem::take(&mut self.slice.carried) {
             if !planted!("a-row-of-a-sliced-epoch-is-absent") {
@@ -140,11 +140,14 @@ impl Run {
             }
         }
         match (self.slice.runners.len(), self.slice.missing_count) {
-            (1, _) => self.go_on(&[], setup, guard),
+            (1, _) => {
+                carrier.fill_all(&mut self.slice.runners)?;
+                self.go_on(&[], setup, guard)
+            }
             (_, 0) => {
                 let (room_bytes, runners) =
                     (self.room_bytes(setup), std::mem::take(&mut self.slice.runners));
-                Ok(Product::Forked(Fork::new(self, runners, room_bytes)))
+                Ok(Product::Forked(Fork::new(self, (runners, carrier), room_bytes)))
             }
             _ => self.begin_again(setup, guard),
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_api::erased::slot_of;
+use ledgerline_api::erased::{prefetch_after, slot_of};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{LaneId, range_of_slot};
 
@@ -37,6 +37,7 @@ impl Work {
         for (index, (lane, piece)) in (0..).zip(&pieces) {
             let (mut reader, first) = (Reader(piece), work.len());
             while !reader.is_empty() {
+                prefetch_after(reader.0, 0, 3);
                 work.places.push((index, (piece.len() - reader.0.len()) as u32));
                 each(Opened::read(*lane, &mut reader)?, &mut reader)?;
             }
@@ -91,11 +92,12 @@ impl CellNumbers {
 
     #[inline]
     pub fn get(&self, range: usize, cell: Cell) -> Result<usize, Malformed> {
-        self.of_range(range).nth(cell as usize).ok_or(NO_SUCH_CELL)
+        let Range { start, end } = self.of_range(range);
+        Some(start + cell as usize).filter(|&number| number < end).ok_or(NO_SUCH_CELL)
     }
 
     /// The number of a cell of this key's range.
-    #[inline]
+    #[inline(always)]
     pub fn for_key(&self, key: &[u8], cell: Cell) -> Result<usize, Malformed> {
         self.get(range_of_slot(slot_of(key), self.starts.len() as u16 - 1).0.into(), cell)
     }

@@ -3,7 +3,9 @@
 use std::mem::MaybeUninit;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, EventPayload, Metadata, Serial, StreamId};
+use ledgerline_api::erased::{
+    Declaration, EventPayload, Metadata, Serial, StreamId, prefetch_after,
+};
 use ledgerline_protocol::batch::{Batch, Run, Scratch};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -51,9 +53,10 @@ pub(crate) struct Runnable<'a> {
 }
 
 impl Runnable<'_> {
-    /// What its keys take in memory, with what it grew by in being packed. `key_bytes` is their length.
+    /// What its keys take in memory, with what it grew by in being packed.
     #[inline]
-    pub fn memory_bytes(&self, key_bytes: usize) -> usize {
+    pub fn memory_bytes(&self) -> usize {
+        let key_bytes: usize = self.declaration.keys().map(|(key, _)| key.len() + 1).sum();
         // The packed event has a copy of the keys.
         let growth =
             (key_bytes + self.declaration.packed().len()).saturating_sub(self.logged.len());
@@ -61,12 +64,13 @@ impl Runnable<'_> {
     }
 
     /// Appends its [`Transaction`].
-    #[inline]
-    pub fn write(&self, scratch: &mut Vec<u8>, out: &mut Vec<u8>) {
-        scratch.clear();
-        self.origin.write(scratch);
-        scratch.extend_from_slice(self.declaration.packed());
-        Transaction::Event(self.origin.partition.stream, scratch).write(out);
+    #[inline(always)]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let (origin, packed) = (self.origin, self.declaration.packed());
+        prefetch_after(out, out.len(), 3);
+        Transaction::begin_event(origin.partition.stream, origin.bytes() + packed.len(), out);
+        origin.write(out);
+        out.extend_from_slice(packed);
     }
 
     /// Replaces `parcel` with what a [`Transaction::Undeclared`] holds of it.
@@ -224,6 +228,7 @@ fn declare(
         }
         Ruling::Hold => return Err(Unfinished::Held),
     };
+    prefetch_after(envelopes, envelopes.len(), 1);
     Envelope { offset: record.offset, id, rejection }.write(envelopes);
     Ok(rejection.is_none().then_some(ruling))
 }

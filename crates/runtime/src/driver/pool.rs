@@ -3,6 +3,9 @@
 //! A task wakes the thread that went to sleep last, whose core and allocator still have warm
 //! caches. So a light load uses the same few threads, however many there are. No thread spins or
 //! yields before it sleeps, since the next task is usually milliseconds away.
+//!
+//! Waking a thread takes as long as a small task does. So whoever queues many tasks wakes only the first few
+//! threads, and each of those wakes more if tasks are still left.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,7 +25,20 @@ struct Queue<Task> {
     tasks: VecDeque<Task>,
     /// The threads that wait for a task, the most recent last.
     sleepers: Vec<Thread>,
+    /// How many have been woken, and have yet to look for a task.
+    waking: usize,
     is_closed: bool,
+}
+
+/// No more threads than this are being woken at once.
+const MOST_WAKING: usize = 3;
+
+impl<Task> Queue<Task> {
+    /// A thread to wake, if a task has none on its way.
+    fn next_to_wake(&mut self) -> Option<Thread> {
+        let is_needed = self.waking < self.tasks.len().min(MOST_WAKING);
+        self.sleepers.pop_if(|_| is_needed).inspect(|_| self.waking += 1)
+    }
 }
 
 impl<Task: Send + 'static> Pool<Task> {
@@ -33,7 +49,8 @@ impl<Task: Send + 'static> Pool<Task> {
         inputs: &Inputs,
         work: impl Fn(Task) -> Result<Option<Input>> + Clone + Send + 'static,
     ) -> Result<Self> {
-        let queue = Queue { tasks: VecDeque::new(), sleepers: Vec::new(), is_closed: false };
+        let queue =
+            Queue { tasks: VecDeque::new(), sleepers: Vec::new(), waking: 0, is_closed: false };
         let pool = Pool(Arc::new(Mutex::new(queue)));
         for _ in 0..threads {
             let (queue, work, answers) = (pool.0.clone(), work.clone(), inputs.clone());
@@ -56,7 +73,7 @@ impl<Task: Send + 'static> Pool<Task> {
         let mut queue = self.0.lock();
         let place = queue.tasks.iter().rposition(|it| !can_wait(it)).map_or(0, |last| last + 1);
         queue.tasks.insert(place, task);
-        let sleeper = queue.sleepers.pop();
+        let sleeper = queue.next_to_wake();
         drop(queue);
         sleeper.inspect(Thread::unpark);
     }
@@ -77,9 +94,16 @@ fn wait_for_task<Task>(queue: &Mutex<Queue<Task>>) -> Option<Task> {
         queue.sleepers.push(this.clone());
         MutexGuard::unlocked(&mut queue, thread::park);
         // A thread may also wake for no reason.
-        queue.sleepers.retain(|sleeper| sleeper.id() != this.id());
+        match queue.sleepers.iter().position(|sleeper| sleeper.id() == this.id()) {
+            Some(place) => drop(queue.sleepers.remove(place)),
+            None => queue.waking -= 1,
+        }
     }
-    queue.tasks.pop_front()
+    let task = queue.tasks.pop_front();
+    let helpers = [(); 2].map(|()| queue.next_to_wake());
+    drop(queue);
+    helpers.iter().flatten().for_each(Thread::unpark);
+    task
 }
 
 #[cfg(test)]

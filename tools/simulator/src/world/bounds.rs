@@ -209,10 +209,14 @@ fn pieces_of(body: &[u8]) -> impl Iterator<Item = &[u8]> {
 /// The size of the rows that one range lends to one chunk.
 fn loaned_bytes(piece: &[u8]) -> usize {
     let (mut reader, mut bytes) = (Reader(piece), 0);
-    while let Ok(bits) = reader.number::<u64>() {
-        if matches!(bits % 4, 1 | 2) {
-            bytes += reader.optional().ok().flatten().map_or(0, <[u8]>::len);
-        }
+    while let Ok(head) = reader.fixed_narrow() {
+        let row_bytes = match head as u8 {
+            // A long head goes on with the cell and the row's length.
+            u8::MAX => reader.fixed_narrow().and_then(|_| reader.fixed_narrow()),
+            short => Ok(short.into()),
+        };
+        let row = row_bytes.and_then(|bytes| reader.take(bytes as usize));
+        bytes += row.expect("a loan holds whole rows").len();
     }
     bytes
 }

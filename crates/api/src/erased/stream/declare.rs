@@ -45,21 +45,25 @@ pub struct Declaration {
 impl Declaration {
     /// The distinct stored keys by table, each with whether it may be written. Their order does
     /// not depend on that in which they were declared.
+    #[inline]
     pub fn keys(&self) -> impl ExactSizeIterator<Item = (&[u8], bool)> {
         self.keys.iter().map(|(key, access)| (key, access.writes))
     }
 
     /// The event as a frame needs it: its [keys](crate::erased::PackedKeys), and then what its codec packed.
+    #[inline]
     pub fn packed(&self) -> &[u8] {
         &self.packed
     }
 
     /// The result's `id` and Kafka key. It is any text, so it needs escaping to go into JSON.
+    #[inline]
     pub fn id(&self) -> Option<&str> {
         self.has_id.then_some(&self.id)
     }
 
     /// The outcome of an event that is rejected already. It has no keys, and must not be applied.
+    #[inline]
     pub fn rejection(&self) -> Option<OutcomeFrame<'_>> {
         (!self.rejection.is_empty()).then_some(OutcomeFrame(&self.rejection))
     }

@@ -8,7 +8,7 @@ use super::{
     Declaring, Ending, EventRows, PackedEvent, PreparedEvent, StreamLogic, StreamRunner,
     not_unpacked,
 };
-use crate::erased::BYTE_ORDER_MARK;
+use crate::erased::{BYTE_ORDER_MARK, prefetch_after};
 use crate::event::Json;
 use crate::rules::Rules;
 use crate::{Codec, Event, Fields, Rejection, SourceRecord, numbers, panics};
@@ -140,8 +140,14 @@ struct Preparer<E> {
     events: Vec<E>,
 }
 
+impl<E> Preparer<E> {
+    /// About how many lines of the cache an event takes.
+    const LINES: usize = if size_of::<E>() < 512 { size_of::<E>().div_ceil(64) } else { 8 };
+}
+
 impl<E: Event + Send> StreamRunner for Preparer<E> {
     fn prepare(&mut self, packed: &[u8]) -> Option<PreparedEvent> {
+        prefetch_after(&self.events, self.events.len(), Self::LINES);
         self.events.push(unpack(&self.codec, packed)?);
         Some(PreparedEvent(self.events.len() as u32 - 1))
     }
@@ -149,6 +155,7 @@ impl<E: Event + Send> StreamRunner for Preparer<E> {
     fn apply(&mut self, packed: PackedEvent, rows: EventRows) -> Result<Ending, Rejection> {
         match packed.prepared {
             Some(PreparedEvent(number)) => {
+                prefetch_after(&self.events, number as usize, Self::LINES);
                 apply(self.events.get_mut(number as usize), packed, rows)
             }
             None => apply(unpack(&self.codec, packed.bytes).as_mut(), packed, rows),

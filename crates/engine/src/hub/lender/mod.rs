@@ -15,12 +15,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_api::erased::table_of;
-use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::codec::{Malformed, Put};
 use ledgerline_protocol::{Epoch, RangeId, Scan};
 
 use self::late::Answer;
-use super::cells::{Mention, NO_SUCH_CELL, Source, Supplied};
+use super::cells::{Source, Supplied};
 use super::facts::Facts;
 use super::loans::Reading;
 use super::mail::Pieces;
@@ -233,10 +232,7 @@ impl Lender {
         self.marks.mark(facts, &pieces)?;
         self.marked = facts.epoch;
         let most_bytes = self.loan_bytes(self.marks.of(facts.epoch));
-        let Marked { keys, cells, handles, .. } = self.marks.of_mut(facts.epoch);
-        let unread = cells.iter().zip(handles).filter(|(mark, _)| mark.state == State::Unread);
-        let unread = unread.map(|(mark, handle)| (mark.key(keys), handle));
-        rows.find(facts.epoch, unread, most_bytes / cells.len().max(1));
+        self.marks.of_mut(facts.epoch).find(rows, most_bytes);
         Ok(())
     }
 
@@ -253,19 +249,9 @@ impl Lender {
 
     fn take_early(&mut self) -> Result<(), Malformed> {
         self.returned = self.returned.next();
-        let Marked { cells, rows, is_large, .. } = self.marks.of_mut(self.returned);
-        for piece in self.early.remove(&self.returned).expect("they have come") {
-            let mut reader = Reader(&piece);
-            while !reader.is_empty() {
-                let Mention { cell, row } = Mention::read(&mut reader)?;
-                let mark = cells.get_mut(cell as usize).filter(|it| it.state == State::Read);
-                let mark = mark.ok_or(NO_SUCH_CELL)?;
-                match row {
-                    Some(row) => mark.set_row(row, State::Changed, rows),
-                    None => mark.state = State::Passed,
-                }
-            }
-        }
+        let marked = self.marks.of_mut(self.returned);
+        marked.take_early(&self.early.remove(&self.returned).expect("they have come"))?;
+        let Marked { cells, rows, is_large, .. } = marked;
         let layout = &self.setup.layout;
         *is_large = rows.len() > layout.limits.kept_bytes(cells.len(), layout.ranges().into());
         Ok(())
@@ -273,10 +259,12 @@ impl Lender {
 
     fn supply(&mut self) {
         self.supplied = self.supplied.next();
-        let Marked { facts, keys, cells, rows, .. } = self.marks.of(self.supplied);
-        let mut out = Vec::with_capacity(4 * cells.len() + 8);
+        let Marked { facts, cells, shared, rows, .. } = self.marks.of(self.supplied);
+        let mut out = Vec::with_capacity(12 * shared.len() + 64);
         out.put_count(cells.len());
-        for (cell, mark) in (0..).zip(cells).filter(|(_, mark)| mark.is_shared()) {
+        self.marks.prefetch_shared(facts.epoch);
+        for &cell in shared {
+            let mark = &cells[cell as usize];
             let source = match mark.state {
                 State::Withheld => Source::Withheld,
                 State::Inherited => {
@@ -293,7 +281,7 @@ impl Lender {
                 }
                 _ => Source::Here(mark.row(rows)),
             };
-            Supplied { cell, table: table_of(mark.key(keys)), source }.write(&mut out);
+            Supplied { cell, table: mark.table, source }.write(&mut out);
         }
         self.made.push((facts.epoch, Made::Supply(out.into())));
     }

@@ -4,14 +4,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, Slot, TableId, table_of};
+use ledgerline_api::erased::{Declaration, Front, Slot, TableId, prefetch_all, table_of};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Carried, Homes, Place, Slice};
 use crate::Setup;
-use crate::hub::cells::{Mention, NO_SUCH_CELL, Row, Source, Supplied};
+use crate::hub::cells::{Kind, Mention, NO_SUCH_CELL, Source, Supplied};
 use crate::hub::facts::Facts;
 use crate::hub::opened::Opened;
 use crate::hub::parts::{EVERY_PART, MOST_PARTS, Parting};
@@ -35,10 +35,9 @@ struct Loading {
 }
 
 impl Loading {
-    #[inline]
-    fn add_row(&mut self, cell: usize, table: TableId, row: Row) {
-        self.lent_bytes += row.map_or(0, <[u8]>::len);
-        let part = self.parting.of_cell(cell);
+    #[inline(always)]
+    fn add_row(&mut self, (cell, part): (usize, u8), table: TableId, row: Front) -> Slot {
+        self.lent_bytes += row.len();
         let slot = match self.runners.get_mut(usize::from(part)) {
             Some(runner) => runner.add_row(table, row),
             None => {
@@ -48,6 +47,7 @@ impl Loading {
             }
         };
         self.places[cell] = Place::new(part, slot);
+        slot
     }
 
     /// A cell's slot in a part that has it.
@@ -81,25 +81,23 @@ impl Slice {
         let mut loading = Loading { runners, parting, places, common, lent_bytes: 0 };
         let (mut carried, mut withheld) = (Vec::new(), Vec::new());
         for (range, supply) in supplies.iter().enumerate() {
+            prefetch_all(supply);
             let mut reader = Reader(supply);
             reader.number::<u32>()?;
             while !reader.is_empty() {
                 let Supplied { cell, table, source } = Supplied::read(&mut reader)?;
                 let own = cells.get(range, cell)?;
-                loading.add_row(
-                    own,
-                    table,
-                    if let Source::Here(row) = source { row } else { None },
-                );
+                let row = Front::of(if let Source::Here(row) = source { row } else { None });
+                loading.add_row((own, loading.parting.of_cell(own)), table, row);
                 let slots = loading.parts_with(own).map(|part| (part, loading.slot(own, part)));
                 match source {
                     Source::Here(_) => {}
                     Source::Kept { epochs_ago, cell } => {
                         carried.extend(slots.map(|(part, slot)| Carried {
-                            part,
+                            part: part as u8,
                             slot,
                             epochs_ago,
-                            range,
+                            range: range as u16,
                             cell,
                         }));
                     }
@@ -112,15 +110,23 @@ impl Slice {
             let part =
                 loading.parting.of_transaction.get(use_ends.len()).map_or(0, |&it| it.into());
             let first_use = uses.len();
-            transaction.each_key(|key| {
-                let Mention { cell, row } = Mention::read(reader)?;
-                let cell = cells.for_key(key, cell)?;
-                if loading.places[cell] == Place::NOWHERE {
-                    loading.add_row(cell, table_of(key), row.ok_or(NO_SUCH_CELL)?);
-                }
-                uses.push(loading.slot(cell, part));
-                Ok(())
-            })?;
+            transaction.each_key(
+                #[inline(always)]
+                |key| {
+                    let Mention { kind, cell, row } = Mention::read(reader)?;
+                    let (cell, table) = (cells.for_key(key, cell)?, table_of(key));
+                    if kind == Kind::Own {
+                        uses.push(loading.add_row((cell, part as u8), table, row));
+                        return Ok(());
+                    }
+                    if loading.places[cell] == Place::NOWHERE {
+                        let row = (kind == Kind::Copy).then_some(row).ok_or(NO_SUCH_CELL)?;
+                        loading.add_row((cell, loading.parting.of_cell(cell)), table, row);
+                    }
+                    uses.push(loading.slot(cell, part));
+                    Ok(())
+                },
+            )?;
             use_ends.push(uses.len() as u32);
             loading.runners[part].add(transaction, &uses[first_use..], setup)
         })?;
@@ -154,6 +160,7 @@ impl Slice {
         let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), numbers.start);
         let (mut transactions, mut declaration, mut declared_bytes) =
             (Vec::new(), Declaration::default(), 0);
+        let absent = Front::default();
         let hash = |key: &[u8]| xxh3_64_with_seed(key, setup.ledger);
         for number in numbers {
             let (lane, mut bytes) = work.get(number);
@@ -174,7 +181,7 @@ impl Slice {
             transaction.each_key(|key| {
                 let key_of = |slot: &Slot| &keys[slot.0 as usize][..];
                 let entry = index.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
-                let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), None)).get();
+                let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), absent)).get();
                 if slot.0 as usize == keys.len() {
                     keys.push(bytes.slice_ref(key));
                 }

@@ -3,17 +3,18 @@
 //! Nearly every epoch is one slice, whose rows have come by their cells. That may have several
 //! [parts](super::parts). Later slices name their rows by key.
 
+mod carrying;
 mod loading;
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_api::erased::Slot;
+use ledgerline_api::erased::{Frame, Front, Slot};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
-use super::cells::{Cell, LateReturn, NO_SUCH_CELL, Row};
+pub(super) use self::carrying::{Carried, Carrier};
+use super::cells::{Kind, LateReturn, Mention};
 use super::facts::Facts;
 use super::opened::Opened;
 use super::runner::{Cursor, Outcomes, Runner};
@@ -72,15 +73,6 @@ impl Place {
     }
 }
 
-/// A slot whose row is as the hub left a cell in an earlier epoch.
-pub(super) struct Carried {
-    part: usize,
-    pub slot: Slot,
-    epochs_ago: u8,
-    range: usize,
-    cell: Cell,
-}
-
 impl Slice {
     /// One of its transactions.
     pub fn open<'a>(&'a self, transaction: usize, work: &'a Work) -> Result<Opened<'a>, Malformed> {
@@ -128,38 +120,10 @@ impl Slice {
 
     /// Gives a missing slot its row.
     pub fn fill(&mut self, slot: Slot, row: Option<&[u8]>) {
-        self.runners[0].set_row(slot, row);
+        self.runners[0].set_row(slot, Front::of(row));
         self.lent_bytes += row.map_or(0, <[u8]>::len);
         self.missing[slot.0 as usize] = false;
         self.missing_count -= 1;
-    }
-
-    /// Fills those of the carried slots whose epochs are among the `kept` slices, and leaves the others.
-    pub fn carry(&mut self, kept: &[Arc<Slice>]) -> Result<(), Malformed> {
-        let mut by_age = [None; 1 << u8::BITS];
-        for slice in kept {
-            let age = self.facts.epoch.0 - slice.facts.epoch.0;
-            by_age.get_mut(age as usize).into_iter().for_each(|place| *place = Some(&**slice));
-        }
-        let is_here = |it: &mut Carried| by_age[usize::from(it.epochs_ago)].is_some();
-        // Finding all rows first lets their loads from memory overlap.
-        let mut rows = Vec::with_capacity(self.carried.len());
-        for Carried { part, slot, epochs_ago, range, cell } in self.carried.extract_if(.., is_here)
-        {
-            let earlier: &Slice = by_age[usize::from(epochs_ago)].expect("it is here");
-            rows.push((part, slot, earlier.row_of(range, cell)?));
-        }
-        rows.into_iter().for_each(|(part, slot, row)| self.runners[part].set_row(slot, row));
-        Ok(())
-    }
-
-    /// The row that an epoch's only slice has left in a cell which it may write.
-    #[inline]
-    fn row_of(&self, range: usize, cell: Cell) -> Result<Row<'_>, Malformed> {
-        let Homes::Cells(cells, places) = &self.homes else { return Err(NO_SUCH_CELL) };
-        let (part, slot) = places[cells.get(range, cell)?].split();
-        let part = if planted!("a-neighbours-row-is-carried") { 0 } else { part };
-        Ok(self.runners.get(part).ok_or(NO_SUCH_CELL)?.frame().row(slot))
     }
 
     /// The outcomes of its transactions that have run, by lane, each with whether the lane has more.
@@ -197,13 +161,7 @@ impl Slice {
                 let usual_bytes = bytes * 2 / 3 / returns.len();
                 for (range, LateReturn { by_cell, .. }) in returns.iter_mut().enumerate() {
                     by_cell.reserve(usual_bytes);
-                    for (cell, place) in places[cells.of_range(range)].iter().enumerate() {
-                        let (part, slot) = place.split();
-                        if let Some(frame) = frames.get(part).filter(|it| it.is_changed(slot)) {
-                            by_cell.put_count(cell);
-                            by_cell.put_optional(frame.row(slot));
-                        }
-                    }
+                    return_cells(&places[cells.of_range(range)], &frames, by_cell);
                 }
             }
             Homes::Keys { keys, .. } => {
@@ -219,5 +177,27 @@ impl Slice {
             out.put_optional(frames[0].row(slot));
         }
         returns
+    }
+}
+
+/// Appends a mention of each of a range's cells whose row has changed.
+fn return_cells(places: &[Place], frames: &[&Frame], out: &mut Vec<u8>) {
+    const BURST_CELLS: usize = 128;
+    let mut burst = [(0, Place::NOWHERE); BURST_CELLS];
+    for (first, places) in (0..).step_by(BURST_CELLS).zip(places.chunks(BURST_CELLS)) {
+        let mut count = 0;
+        for (cell, &place) in (first..).zip(places) {
+            burst[count] = (cell, place);
+            count += usize::from(place.split().0 < frames.len());
+        }
+        let rows = burst[..count].iter().map(|&(cell, place)| {
+            let (part, slot) = place.split();
+            (cell, frames[part], slot)
+        });
+        rows.clone().for_each(|(_, frame, slot)| frame.prefetch_slot(slot));
+        rows.clone().for_each(|(_, frame, slot)| frame.prefetch_row(slot));
+        for (cell, frame, slot) in rows.filter(|&(_, frame, slot)| frame.is_changed(slot)) {
+            Mention { kind: Kind::Own, cell, row: frame.front(slot) }.write(out);
+        }
     }
 }

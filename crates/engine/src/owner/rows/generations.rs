@@ -88,11 +88,15 @@ impl Generations {
 
     /// Makes the keys' handles valid. A row that only the state store knows gets an unfilled cell.
     pub fn resolve(&mut self, keys: &mut [(&[u8], &mut RowHandle)]) {
-        let (mut hashes, mut loads, mut unknown) = (Vec::new(), Loads::new(), Vec::new());
+        let (mut hashes, mut loads) = (Vec::with_capacity(BURST_KEYS), Loads::new());
+        let mut unknown = Vec::with_capacity(keys.len());
         for (first, burst) in (0..).step_by(BURST_KEYS).zip(keys.chunks_mut(BURST_KEYS)) {
             hashes.clear();
             hashes.extend(burst.iter().map(|(key, _)| self.hash(key)));
-            self.all().for_each(|rows| rows.prefetch(&hashes, &mut loads));
+            self.all()
+                .for_each(|rows| hashes.iter().for_each(|&it| rows.aim_at_index(it, &mut loads)));
+            loads.start();
+            self.all().for_each(|rows| rows.prefetch_found(&hashes, &mut loads));
             for ((index, (key, handle)), &hash) in (first..).zip(burst).zip(&hashes) {
                 match self.find(hash, key) {
                     Some(seen) => **handle = RowHandle::of_stored(seen, self.era),
@@ -117,7 +121,7 @@ impl Generations {
     }
 
     /// Finds a key in the open generation, or copies its row there from a frozen one.
-    #[inline]
+    #[inline(always)]
     fn find(&mut self, hash: u64, key: &[u8]) -> Option<Seen> {
         match self.open.find(hash, key) {
             Some(Found::Cell(cell)) => return Some(Seen::InCell(cell)),
@@ -269,12 +273,19 @@ impl Generations {
 }
 
 /// A key's row or absence, if a frozen generation knows it.
-#[inline]
+#[inline(always)]
 fn find_frozen<'a>(
     frozen: &'a VecDeque<(Epoch, Arc<Generation>)>,
     hash: u64,
     key: &[u8],
 ) -> Option<Option<&'a [u8]>> {
-    let mut found = frozen.iter().filter_map(|(_, older)| older.look_up(hash, key));
-    if planted!("an-older-generation-wins") { found.next() } else { found.next_back() }
+    if planted!("an-older-generation-wins") {
+        return frozen.iter().find_map(|(_, older)| older.look_up(hash, key));
+    }
+    for (_, older) in frozen.iter().rev() {
+        if let Some(row) = older.find(hash, key).and_then(|found| older.get(found)) {
+            return Some(row);
+        }
+    }
+    None
 }

@@ -12,6 +12,7 @@
 
 use std::ops::Range;
 
+use ledgerline_api::erased::copy_short;
 use ledgerline_protocol::saved::{put_row, row_bytes, take_row};
 
 use super::prefetch::{BURST_KEYS, Loads};
@@ -169,9 +170,19 @@ impl HashedRows {
     #[inline(always)]
     pub fn aim(&self, probe: &Probe, hint: Option<u32>, loads: &mut Loads) {
         let stride = self.stride as usize;
-        let (place, places) = hint.map_or((self.first_place(probe), 3), |place| (place, 1));
-        let start = place as usize * stride;
-        loads.add(&self.records, [start, start + (places * stride).clamp(1, 65) - 1]);
+        match hint {
+            Some(place) => {
+                let start = (place as usize).wrapping_mul(stride);
+                loads.add(
+                    &self.records,
+                    [start, start.wrapping_add(stride.min(65)).wrapping_sub(1)],
+                );
+            }
+            None => {
+                let start = (self.first_place(probe) as usize).wrapping_mul(stride);
+                loads.add(&self.records, [0, 64, 128].map(|more| start.wrapping_add(more)));
+            }
+        }
     }
 
     /// Whether enough rows are outside that those are worth loading ahead.
@@ -258,7 +269,7 @@ impl HashedRows {
             if record[0] != OUTSIDE {
                 let (length, room) = record[1 + probe.key.len()..].split_at_mut(1);
                 length[0] = row.len() as u8;
-                room[..row.len()].copy_from_slice(row);
+                copy_short(&mut room[..row.len()], row);
                 return true;
             }
         }

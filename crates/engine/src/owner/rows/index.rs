@@ -3,33 +3,38 @@
 //! It is far larger than the CPU's caches, so a lookup is mostly a wait for memory. Unlike a stock
 //! hash table it can be asked to load a place without searching it, and many such loads overlap.
 
+use wide::u32x8;
+
 use super::prefetch::Loads;
 
-/// Says where a row is in its generation. It never has all bits set.
+/// Says where a row is in its generation.
 pub(super) type RowId = u32;
 
 /// It is split so that no one step of its growth is a noticeable pause.
 const SECTIONS: usize = 64;
-const LEAST_PLACES: usize = 8;
+const LEAST_BUCKETS: usize = 4;
+const BUCKET_ENTRIES: usize = 8;
 
 pub(super) struct Index {
     sections: Vec<Section>,
 }
 
-/// Open addressing with linear probing, at most two thirds full.
+/// Open addressing with linear probing from bucket to bucket, at most two thirds full.
 struct Section {
-    places: Vec<Entry>,
+    buckets: Vec<Bucket>,
     used: usize,
 }
 
-/// Carries enough of the hash for a section to grow without looking at any key.
-#[derive(Clone, Copy)]
-struct Entry {
-    hash: u32,
-    row: RowId,
+/// One line of the cache, which fills from its front. Its hashes are compared all at once, so the search for a
+/// key that is not here nearly always takes the same branches. They let a section grow without looking at any key.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    hashes: [u32; BUCKET_ENTRIES],
+    rows: [RowId; BUCKET_ENTRIES],
 }
 
-const VACANT: Entry = Entry { hash: 0, row: RowId::MAX };
+const VACANT: u32 = 0;
 
 /// The next generation's index. Clearing so much memory at once would hold up an epoch.
 #[derive(Default)]
@@ -42,8 +47,9 @@ impl NextIndex {
     pub fn prepare(&mut self, rows: usize) {
         if self.sections.len() < SECTIONS {
             // Sections that fill up evenly must not all grow at the same moment.
-            let least_places = LEAST_PLACES + LEAST_PLACES * self.sections.len() / SECTIONS;
-            self.sections.push(Section::with_places(least_places.max(2 * rows / SECTIONS)));
+            let least = LEAST_BUCKETS + LEAST_BUCKETS * self.sections.len() / SECTIONS;
+            let wanted = (2 * rows / SECTIONS).div_ceil(BUCKET_ENTRIES);
+            self.sections.push(Section::with_buckets(least.max(wanted)));
         }
     }
 
@@ -55,88 +61,111 @@ impl NextIndex {
 }
 
 impl Index {
-    /// Adds the places where a search for this hash starts.
-    #[inline]
+    /// Adds the bucket where a search for this hash starts.
+    #[inline(always)]
     pub fn aim(&self, hash: u64, loads: &mut Loads) {
         let section = &self.sections[section_of(hash)];
-        let start = section.start(hash as u32);
-        loads.add(&section.places, [start, start + 3]);
+        loads.add(&section.buckets, [section.start(kept_of(hash))]);
     }
 
     /// The first row whose key may have this hash, and that `is_wanted`. It is nearly always asked once
     /// at most.
     #[inline(always)]
-    pub fn find(&self, hash: u64, mut is_wanted: impl FnMut(RowId) -> bool) -> Option<RowId> {
-        let (section, hash) = (&self.sections[section_of(hash)], hash as u32);
-        let mut place = section.start(hash);
-        loop {
-            let entry = section.places[place];
-            if entry.row == VACANT.row {
-                return None;
-            }
-            if entry.hash == hash && is_wanted(entry.row) {
-                return Some(entry.row);
-            }
-            place = section.after(place);
-        }
+    pub fn find(&self, hash: u64, is_wanted: impl FnMut(RowId) -> bool) -> Option<RowId> {
+        let section = &self.sections[section_of(hash)];
+        let (bucket, entry) = section.find(kept_of(hash), is_wanted)?;
+        Some(section.buckets[bucket].rows[entry])
     }
 
     /// Makes the entry of a row name another.
     pub fn replace(&mut self, hash: u64, old: RowId, new: RowId) {
         let section = &mut self.sections[section_of(hash)];
-        let mut place = section.start(hash as u32);
-        while section.places[place].row != old {
-            place = section.after(place);
-        }
-        section.places[place].row = new;
+        let (bucket, entry) =
+            section.find(kept_of(hash), |row| row == old).expect("it has an entry");
+        section.buckets[bucket].rows[entry] = new;
     }
 
     #[inline]
     pub fn insert(&mut self, hash: u64, row: RowId) {
-        assert_ne!(row, VACANT.row);
         let section = &mut self.sections[section_of(hash)];
-        if 3 * (section.used + 1) > 2 * section.places.len() {
+        if 3 * (section.used + 1) > 2 * BUCKET_ENTRIES * section.buckets.len() {
             section.grow();
         }
-        section.insert(Entry { hash: hash as u32, row });
+        section.insert(kept_of(hash), row);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn section_of(hash: u64) -> usize {
     (hash >> 32) as usize % SECTIONS
 }
 
+/// What a bucket keeps of a hash.
+#[inline(always)]
+fn kept_of(hash: u64) -> u32 {
+    (hash as u32).max(VACANT + 1)
+}
+
+impl Bucket {
+    /// A bit for each entry with this hash.
+    #[inline(always)]
+    fn entries_with(&self, hash: u32) -> u32 {
+        u32x8::from(self.hashes).simd_eq(u32x8::splat(hash)).to_bitmask()
+    }
+}
+
 impl Section {
-    fn with_places(places: usize) -> Section {
-        Section { places: vec![VACANT; places], used: 0 }
+    fn with_buckets(buckets: usize) -> Section {
+        Section { buckets: vec![Bucket::default(); buckets], used: 0 }
     }
 
-    /// Places rise with hashes, so growing reads and writes memory in order.
-    #[inline]
+    /// Buckets rise with hashes, so growing reads and writes memory in order.
+    #[inline(always)]
     fn start(&self, hash: u32) -> usize {
-        ((u64::from(hash) * self.places.len() as u64) >> 32) as usize
+        (u64::from(hash).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }
 
-    #[inline]
-    fn after(&self, place: usize) -> usize {
-        if place + 1 == self.places.len() { 0 } else { place + 1 }
+    #[inline(always)]
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.buckets.len() { 0 } else { bucket + 1 }
     }
 
-    #[inline]
-    fn insert(&mut self, entry: Entry) {
-        let mut place = self.start(entry.hash);
-        while self.places[place].row != VACANT.row {
+    #[inline(always)]
+    fn find(&self, hash: u32, mut is_wanted: impl FnMut(RowId) -> bool) -> Option<(usize, usize)> {
+        let mut place = self.start(hash);
+        loop {
+            let bucket = &self.buckets[place];
+            let mut entries = bucket.entries_with(hash);
+            while entries != 0 {
+                let entry = entries.trailing_zeros() as usize;
+                if is_wanted(bucket.rows[entry]) {
+                    return Some((place, entry));
+                }
+                entries &= entries - 1;
+            }
+            if bucket.hashes[BUCKET_ENTRIES - 1] == VACANT {
+                return None;
+            }
             place = self.after(place);
         }
-        self.places[place] = entry;
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u32, row: RowId) {
+        let mut place = self.start(hash);
+        while self.buckets[place].hashes[BUCKET_ENTRIES - 1] != VACANT {
+            place = self.after(place);
+        }
+        let bucket = &mut self.buckets[place];
+        let entry = bucket.entries_with(VACANT).trailing_zeros() as usize;
+        (bucket.hashes[entry], bucket.rows[entry]) = (hash, row);
         self.used += 1;
     }
 
     #[cold]
     fn grow(&mut self) {
-        let old = std::mem::replace(self, Section::with_places(2 * self.places.len()));
-        let entries = old.places.into_iter().filter(|entry| entry.row != VACANT.row);
-        entries.for_each(|entry| self.insert(entry));
+        let old = std::mem::replace(self, Section::with_buckets(2 * self.buckets.len()));
+        let entries = old.buckets.into_iter().flat_map(|it| it.hashes.into_iter().zip(it.rows));
+        entries.filter(|&(hash, _)| hash != VACANT).for_each(|(hash, row)| self.insert(hash, row));
     }
 }

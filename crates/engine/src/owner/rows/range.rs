@@ -85,6 +85,12 @@ impl RangeRows {
         self.residents[usize::from(table.0)].as_deref()
     }
 
+    /// Whether all of a table's rows are here, so that none need be [found](Self::find).
+    #[inline(always)]
+    pub fn is_resident(&self, table: TableId) -> bool {
+        self.resident(table).is_some()
+    }
+
     /// Sends for the rows that only the state store knows, up to `row_bytes` a row on average. An
     /// epoch may do this at any time before it reads, and need not at all.
     pub fn find<'k>(
@@ -94,7 +100,8 @@ impl RangeRows {
         row_bytes: usize,
     ) {
         self.cold.take_answers(&mut self.generations);
-        let mut stored = Vec::from_iter(keys.filter(|(key, _)| self.is_stored_row(key)));
+        let mut stored = Vec::with_capacity(keys.size_hint().1.unwrap_or(0));
+        stored.extend(keys.filter(|(key, _)| self.is_stored_row(key)));
         self.generations.resolve(&mut stored);
         let mut unfilled = Vec::new();
         for (key, handle) in stored {

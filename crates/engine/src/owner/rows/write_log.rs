@@ -1,10 +1,11 @@
 //! Writes between two checkpoints, for each table in the order in which they were made. Its blocks go
 //! to the checkpoint as they are.
 
-use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_api::erased::{TableId, prefetch_after, table_of};
 use ledgerline_protocol::Spillable;
 use ledgerline_protocol::saved::{Row, TableChanges, put_row, rows_in, take_lengths, take_row};
 
+use super::prefetch::Loads;
 use crate::Spill;
 
 const FIRST_BLOCK_BYTES: usize = 1 << 10;
@@ -70,6 +71,7 @@ impl WriteLog {
         }
         let tail = &mut self.tails[usize::from(table.0)];
         let position = (tail.block << OFFSET_BITS | tail.rows.len()) as Position;
+        prefetch_after(&tail.rows, tail.rows.len(), 1);
         put_row(&mut tail.rows, key, row);
         tail.writes += 1;
         position
@@ -100,6 +102,18 @@ impl WriteLog {
     /// Ends every table's last block, so that [`WriteLog::tables`] has them all.
     pub fn seal(&mut self) {
         (0..self.tails.len()).for_each(|table| self.end_block(TableId(table as u8), false));
+    }
+
+    /// Adds the write at a position, unless its block is spilled.
+    #[inline]
+    pub fn aim(&self, position: Position, loads: &mut Loads) {
+        let (table, block) = &self.blocks[(position >> OFFSET_BITS) as usize];
+        let start = position as usize % LARGEST_BLOCK_BYTES;
+        if block.is_empty() {
+            loads.add(&self.tails[usize::from(table.0)].rows, [start, start + 48]);
+        } else if !block.is_spilled() {
+            loads.add(block.part(start..start + 1), [0, 48]);
+        }
     }
 
     /// The write at a position.

@@ -18,7 +18,7 @@ use ledgerline_protocol::saved::Row;
 use self::in_order::InOrder;
 use super::arena::{Arena, ArenaAddress};
 use super::index::{Index, RowId};
-use super::prefetch::Loads;
+use super::prefetch::{BURST_KEYS, Loads};
 use super::write_log::{Position, WriteLog};
 use crate::Spill;
 
@@ -188,19 +188,28 @@ impl Generation {
         loads.add(&self.cells[cell as usize / CELLS_PER_BLOCK], [index, index + 1]);
     }
 
-    /// Begins to load all that finding these hashes will most likely need: the index, then the cells,
-    /// and then their keys and rows. A generation with few cells needs only the first.
+    /// Begins to load all that finding a burst of hashes will most likely need.
     pub fn prefetch(&self, hashes: &[u64], loads: &mut Loads) {
         hashes.iter().for_each(|&hash| self.aim_at_index(hash, loads));
         loads.start();
-        if self.cell_count <= self.indexed / 8 {
-            return;
+        self.prefetch_found(hashes, loads);
+    }
+
+    /// The same once the index is on its way: the logged rows and the cells, and then the cells' keys and rows.
+    pub fn prefetch_found(&self, hashes: &[u64], loads: &mut Loads) {
+        let (mut cells, mut count) = ([0; BURST_KEYS], 0);
+        for &hash in hashes.iter().take(BURST_KEYS) {
+            match self.index.find(hash, |_| true).map(Found::of) {
+                None => {}
+                Some(Found::Logged(position)) => self.log.aim(position, loads),
+                Some(Found::Cell(cell)) => {
+                    self.aim_at_cell(cell, loads);
+                    (cells[count], count) = (cell, count + 1);
+                }
+            }
         }
-        let cells = hashes.iter().filter_map(|&hash| self.index.find(hash, |id| id & LOGGED == 0));
-        let cells = Vec::from_iter(cells);
-        cells.iter().for_each(|&cell| self.aim_at_cell(cell, loads));
         loads.start();
-        for cell in cells.iter().map(|&cell| self.cell(cell)) {
+        for cell in cells[..count].iter().map(|&cell| self.cell(cell)) {
             self.keys.aim(cell.key, cell.key_bytes.into(), loads);
             self.rows.aim(cell.row, cell.room_bytes as usize, loads);
         }

@@ -98,3 +98,7 @@ Each log server sends 300 to 400 MB/s through its tunnel, and one lane's term ha
 Even with no repeat, three such servers would carry about 3,000,000 events/s. So 5,000,000 needs more log servers, or fewer copies on the wire: each batch goes to two followers and back to two replicas.
 
 At 600,000/s the cost is in epochs and not in events. The mesh, the log's client and the engine's thread take 22 of the hub's 39 µs.
+
+## With a log that does not repeat itself
+
+**The question.** On capped links of one machine, the log no longer multiplies its own load. What does the same cluster of 24 nodes finish now, and what is its next limit?

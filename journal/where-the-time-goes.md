@@ -102,3 +102,31 @@ At 600,000/s the cost is in epochs and not in events. The mesh, the log's client
 ## With a log that does not repeat itself
 
 **The question.** On capped links of one machine, the log no longer multiplies its own load. What does the same cluster of 24 nodes finish now, and what is its next limit?
+
+These are single runs of 20a30d89, with six log servers and a third set of machines, in this order on one ledger. `verify` passed on all 108 million events, and read one entry in 50.
+The hosts stole 14 to 18% of the nodes' time, and about half of some nodes'.
+
+| offered | finished | beside the limit | p50 / p99, ms | nodes' µs an event, both replicas | log servers' |
+| --- | --- | --- | --- | --- | --- |
+| 600,000/s for 20 s | 602,000/s | | 118 / 350 | 39.6 | 6.8 |
+| 3,500,000/s, cut short | **2,099,000/s** | a 12th | 8,389 / 24,379 | 19.9 | 1.8 |
+| 1,500,000/s for 16 s | 1,501,000/s | | 238 / 510 | | |
+
+| stage | at 600,000/s: half of the nodes | 90% | the last | the last, in the slowest 1% | at the top: half | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| logged | 12 | 24 | 34 | 82 | 36 | 62 | 243 |
+| every lane's keys here | 33 | 37 | 47 | 97 | 112 | 180 | 372 |
+| lent | 34 | 40 | 55 | 126 | 654 | 743 | 971 |
+| returned | 67 | 74 | 88 | 195 | 1,306 | 1,378 | 1,588 |
+| answered | 75 | 89 | 102 | 177 | 1,319 | 1,414 | 1,684 |
+
+| at the top | computing | in the kernel | on disk | stolen | idle | MB/s sent, each |
+| --- | --- | --- | --- | --- | --- | --- |
+| all nodes | 17% | 17% | 0% | 14% | 51% | 107 |
+| the hub's first replica | 52% | 24% | 0% | 5% | 19% | 82, and its sibling 325 |
+| log servers | 4% | 14% | 1% | 16% | 66% | 62 |
+
+**The log is no longer the limit: the hub's two nodes are.** One of them was last in 62% of the epochs, because it had more work. Its jobs took 1.65 µs for each of the ledger's events, a seventh of that in
+copies, and 5,000,000/s on 8 cores allows about 1. The others waited for payloads in four fifths of their longest waits. In overload, some partitions had no result for 9 s.
+
+At 600,000/s nothing has changed. There are 84 epochs a second, and the mesh, the log's client and the engine's thread take 22 µs an event. The last node lost half of its time to its host.

@@ -75,17 +75,14 @@ pub(super) struct Packer {
 }
 
 impl Packer {
-    /// Compresses encoded rows.
-    pub fn pack(&mut self, rows: &[u8]) -> Vec<u8> {
-        let mut out = Vec::with_capacity(rows.len());
-        let columns = match self.grid.fill(rows) {
-            Some(()) => self.grid.write_plain(&mut out),
-            None => {
-                let starts = self.transpose(rows);
-                cut(&self.columns, &starts)
-            }
-        };
-        compress(&mut self.encoder, &columns, out).expect("any bytes can be compressed")
+    /// Compresses encoded rows, and appends the block.
+    pub fn pack(&mut self, rows: &[u8], out: &mut Vec<u8>) {
+        if self.grid.fill(rows).is_some() {
+            return self.grid.pack(out);
+        }
+        let starts = self.transpose(rows);
+        let columns = cut(&self.columns, &starts);
+        compress(&mut self.encoder, &columns, out).expect("any bytes can be compressed");
     }
 
     fn transpose(&mut self, encoded: &[u8]) -> Cursors {
@@ -144,8 +141,8 @@ fn cut<'a>(columns: &'a [u8], starts: &Cursors) -> Vec<&'a [u8]> {
 fn compress(
     kept: &mut Option<Encoder<'static>>,
     columns: &[&[u8]],
-    out: Vec<u8>,
-) -> io::Result<Vec<u8>> {
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
     let mut encoder = kept.take().map_or_else(|| Encoder::new(1), Ok)?;
     encoder.set_parameter(CParameter::MinMatch(7))?;
     encoder.set_parameter(CParameter::HashLog(10))?;
@@ -158,9 +155,8 @@ fn compress(
         zstd.write_all(column)?;
     }
     zstd.finish()?;
-    let (packed, encoder) = zstd.into_inner();
-    *kept = Some(encoder);
-    Ok(packed)
+    *kept = Some(zstd.into_inner().1);
+    Ok(())
 }
 
 /// Reusable buffers for decompressing blocks.
@@ -175,7 +171,7 @@ impl Unpacker {
     /// Fills `rows` with the encoded rows that were packed. `None` unless they are exactly so long.
     pub fn unpack(&mut self, packed: &[u8], rows: &mut [u8]) -> Option<()> {
         if packed.first() == Some(&grid::TAG) {
-            return self.grid.unpack(packed, &mut self.decoder, rows);
+            return self.grid.unpack(packed, rows);
         }
         self.columns.resize(COUNT_BYTES + rows.len(), 0);
         let bytes = self.decoder.decompress_to_buffer(packed, &mut self.columns[..]).ok()?;

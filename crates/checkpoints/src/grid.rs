@@ -1,48 +1,39 @@
 //! Compressing a block of short rows whose keys have one length. It is the quick case of
 //! [columns](super::columns).
 //!
-//! The encoded rows are padded with zeros to one width, so they turn into columns a word at a time.
-//! Most columns are either constant or random, and only the others go through Zstandard.
+//! The encoded rows are padded with zeros to one width, so they turn into columns a register at a time.
+//! Each column is then stored as the [bits that vary](super::planes) in it.
 //!
 //! ```text
-//! block = 0x01, rows u32, width u8, kind*, plain*, coded
-//! kind  = for each column, 0 if it is constant, 1 if it is plain, or 2 if it is coded
-//! plain = for each constant column its byte, and for each plain one its bytes
-//! coded = one Zstandard frame of the coded columns
+//! block = 0x01, rows u32, width u8, column*
 //! ```
 
-use zstd::bulk::Decompressor;
+use wide::u8x16;
+
+use super::planes::Planes;
+use super::tile::{SIDE, turn_bytes};
 
 /// No Zstandard frame begins with this.
 pub(super) const TAG: u8 = 1;
-const WORD: usize = size_of::<u64>();
 const MOST_WIDTH: usize = 64;
 /// With fewer rows, no column would pay for a code of its own.
 const LEAST_ROWS: usize = 256;
 const LENGTHS_BYTES: usize = 2;
-const CONSTANT: u8 = 0;
-const PLAIN: u8 = 1;
-const CODED: u8 = 2;
-/// A column is plain if so many of its bytes in a row have so many values. Random bytes have about 101,
-/// and those with 7 random bits about 81.
-const SAMPLED_BYTES: usize = 128;
-const LEAST_PLAIN_VALUES: u32 = 90;
+/// The rows of one tile lie within so many bytes, also if each is read or written at the full width.
+const WINDOW_BYTES: usize = SIDE * MOST_WIDTH;
 
 /// From its middle on, this has the mask for a row of any length.
 static MASKS: [[u8; MOST_WIDTH]; 2] = [[0xff; MOST_WIDTH], [0; MOST_WIDTH]];
-
-/// Eight rows of so many words, or the columns that they have turned into.
-type Tile<const WORDS: usize> = [[u64; WORDS]; WORD];
 
 /// Reusable buffers for a block's columns.
 #[derive(Default)]
 pub(super) struct Grid {
     rows: usize,
     width: usize,
-    /// Column after column, each padded to whole words.
-    cells: Vec<[u8; WORD]>,
+    /// Column after column, [some cells](Grid::stride) apart.
+    cells: Vec<[u8; SIDE]>,
     lengths: Vec<u8>,
-    coded: Vec<u8>,
+    planes: Planes,
 }
 
 impl Grid {
@@ -58,122 +49,95 @@ impl Grid {
             self.lengths.push(length as u8);
             (at, width) = (at + length, width.max(length));
         }
-        if self.lengths.len() < LEAST_ROWS {
-            return None;
-        }
         self.reshape(self.lengths.len(), width, encoded.len())?;
-        match width <= 4 * WORD {
-            true => self.fill_by_tiles::<4>(encoded),
-            false => self.fill_by_tiles::<8>(encoded),
-        }
+        self.fill_by_tiles(encoded);
         Some(())
     }
 
-    /// Writes all of the block but its frame, and returns the columns for that.
-    pub fn write_plain(&self, out: &mut Vec<u8>) -> Vec<&[u8]> {
+    /// Appends the block.
+    pub fn pack(&mut self, out: &mut Vec<u8>) {
         out.push(TAG);
         out.extend_from_slice(&(self.rows as u32).to_le_bytes());
         out.push(self.width as u8);
-        let columns = self.cells.chunks(self.rows.div_ceil(WORD));
-        let columns = columns.map(|cells| &cells.as_flattened()[..self.rows]);
-        let columns = Vec::from_iter(columns.map(|column| (kind_of(column), column)));
-        out.extend(columns.iter().map(|(kind, _)| kind));
-        let mut coded = Vec::new();
-        for (kind, column) in columns {
-            match kind {
-                CONSTANT => out.push(column[0]),
-                PLAIN => out.extend_from_slice(column),
-                _ => coded.push(column),
-            }
+        for cells in self.cells.chunks(self.stride()).take(self.width) {
+            self.planes.encode(&cells.as_flattened()[..self.rows], out);
         }
-        coded
     }
 
     /// Fills `rows` with the encoded rows of a block. `None` unless they are exactly so long.
-    pub fn unpack(
-        &mut self,
-        block: &[u8],
-        decoder: &mut Decompressor,
-        rows: &mut [u8],
-    ) -> Option<()> {
+    pub fn unpack(&mut self, block: &[u8], rows: &mut [u8]) -> Option<()> {
         let (&[_tag, count @ .., width], mut rest) = block.split_first_chunk::<6>()?;
         let count = u32::from_le_bytes(count) as usize;
         self.reshape(count, width.into(), rows.len())?;
-        let kinds = rest.split_off(..self.width)?;
-        let how_many = |wanted: u8| kinds.iter().filter(|&&kind| kind == wanted).count();
-        let mut plain = rest.split_off(..how_many(CONSTANT) + how_many(PLAIN) * count)?;
-        self.coded.resize(how_many(CODED) * count, 0);
-        let coded_bytes = decoder.decompress_to_buffer(rest, &mut self.coded[..]).ok()?;
-        let mut coded = &self.coded[..coded_bytes];
-        for (&kind, cells) in kinds.iter().zip(self.cells.chunks_mut(count.div_ceil(WORD))) {
-            let column = &mut cells.as_flattened_mut()[..count];
-            match kind {
-                CONSTANT => column.fill(*plain.split_off_first()?),
-                PLAIN => column.copy_from_slice(plain.split_off(..count)?),
-                CODED => column.copy_from_slice(coded.split_off(..count)?),
-                _ => return None,
-            }
+        let stride = self.stride();
+        for cells in self.cells.chunks_mut(stride).take(self.width) {
+            self.planes.decode(&mut rest, &mut cells.as_flattened_mut()[..count])?;
         }
-        match self.width <= 4 * WORD {
-            true => self.empty_by_tiles::<4>(rows),
-            false => self.empty_by_tiles::<8>(rows),
-        }
+        self.empty_by_tiles(rows).filter(|()| rest.is_empty())
     }
 
     /// `None` if over a third of the grid would be padding, or if it is no grid at all.
     fn reshape(&mut self, rows: usize, width: usize, encoded_bytes: usize) -> Option<()> {
-        let is_sound = rows > 0 && (LENGTHS_BYTES..=MOST_WIDTH).contains(&width);
+        let is_sound = rows >= LEAST_ROWS && (LENGTHS_BYTES..=MOST_WIDTH).contains(&width);
         (is_sound && 2 * rows * width <= 3 * encoded_bytes).then(|| {
             (self.rows, self.width) = (rows, width);
-            self.cells.resize(rows.div_ceil(WORD) * width, [0; WORD]);
+            self.cells.resize(self.stride() * width.next_multiple_of(SIDE), [0; SIDE]);
         })
     }
 
-    fn fill_by_tiles<const WORDS: usize>(&mut self, mut encoded: &[u8]) {
-        let (cells, stride) = (&mut self.cells[..], self.rows.div_ceil(WORD));
-        let (mut tile, mut last_row): (Tile<WORDS>, _) = ([[0; WORDS]; WORD], [0; MOST_WIDTH]);
-        for (place, lengths) in self.lengths.chunks(WORD).enumerate() {
-            for (words, &length) in tile.iter_mut().zip(lengths) {
-                let length = usize::from(length);
-                let row = encoded.first_chunk().unwrap_or_else(|| {
-                    last_row[..encoded.len()].copy_from_slice(encoded);
-                    &last_row
-                });
-                let mask = &MASKS.as_flattened()[MOST_WIDTH - length..][..MOST_WIDTH];
-                let (row, mask) = (row.as_chunks().0, mask.as_chunks().0);
-                for index in 0..WORDS {
-                    words[index] = u64::from_le_bytes(row[index]) & u64::from_le_bytes(mask[index]);
-                }
-                encoded = &encoded[length..];
+    /// It is an odd number of cache lines, so that a tile's columns do not evict each other.
+    fn stride(&self) -> usize {
+        self.rows.div_ceil(SIDE).next_multiple_of(4) | 4
+    }
+
+    fn fill_by_tiles(&mut self, mut encoded: &[u8]) {
+        let (stride, mut last_window) = (self.stride(), [0; WINDOW_BYTES]);
+        self.lengths.resize(self.rows.next_multiple_of(SIDE), 0);
+        for (place, lengths) in self.lengths.as_chunks::<SIDE>().0.iter().enumerate() {
+            let window = encoded.first_chunk().unwrap_or_else(|| {
+                last_window[..encoded.len()].copy_from_slice(encoded);
+                &last_window
+            });
+            let (mut rows, mut end) = ([(&MASKS[1], &MASKS[1]); SIDE], 0);
+            for (row, &length) in rows.iter_mut().zip(lengths) {
+                let mask = &MASKS.as_flattened()[MOST_WIDTH.wrapping_sub(length.into())..];
+                *row = window[end..].first_chunk().zip(mask.first_chunk()).expect("rows are short");
+                end = end.wrapping_add(length.into());
             }
-            turn(&mut tile);
-            let mut at = place;
-            for column in 0..self.width.min(WORDS * WORD) {
-                cells[at] = tile[column % WORD][column / WORD].to_le_bytes();
-                at = at.wrapping_add(stride);
+            encoded = &encoded[end..];
+            for (band, cells) in (0..MOST_WIDTH / SIDE).zip(self.cells.chunks_mut(SIDE * stride)) {
+                let load = |bytes: &[u8; MOST_WIDTH]| u8x16::from_array(bytes.as_chunks().0[band]);
+                let mut tile = [u8x16::default(); SIDE];
+                for (bytes, (row, mask)) in tile.iter_mut().zip(rows) {
+                    *bytes = load(row) & load(mask);
+                }
+                let mut at = place;
+                for column in turn_bytes(tile) {
+                    cells[at] = column.to_array();
+                    at = at.wrapping_add(stride);
+                }
             }
         }
     }
 
-    fn empty_by_tiles<const WORDS: usize>(&self, mut out: &mut [u8]) -> Option<()> {
-        let (cells, stride) = (&self.cells[..], self.rows.div_ceil(WORD));
-        let mut tile: Tile<WORDS> = [[0; WORDS]; WORD];
-        for place in 0..stride {
-            let mut at = place;
-            for column in 0..self.width.min(WORDS * WORD) {
-                tile[column % WORD][column / WORD] = u64::from_le_bytes(cells[at]);
-                at = at.wrapping_add(stride);
-            }
-            turn(&mut tile);
-            for words in &tile[..WORD.min(self.rows - place * WORD)] {
-                let length = length_of(words[0] as u8, (words[0] >> 8) as u8);
-                let mut row = [[0; WORD]; WORDS];
-                for index in 0..WORDS {
-                    row[index] = words[index].to_le_bytes();
+    fn empty_by_tiles(&self, mut out: &mut [u8]) -> Option<()> {
+        let (stride, mut rows) = (self.stride(), [[[0; SIDE]; MOST_WIDTH / SIDE]; SIDE]);
+        for place in 0..self.rows.div_ceil(SIDE) {
+            for (band, cells) in (0..MOST_WIDTH / SIDE).zip(self.cells.chunks(SIDE * stride)) {
+                let (mut tile, mut at) = ([u8x16::default(); SIDE], place);
+                for column in &mut tile {
+                    *column = u8x16::from_array(cells[at]);
+                    at = at.wrapping_add(stride);
                 }
+                for (row, bytes) in rows.iter_mut().zip(turn_bytes(tile)) {
+                    row[band] = bytes.to_array();
+                }
+            }
+            for row in &rows[..SIDE.min(self.rows - place * SIDE)] {
                 let row = row.as_flattened();
+                let length = length_of(row[0], row[1]);
                 // The next row overwrites the padding.
-                match out.get_mut(..row.len()) {
+                match out.get_mut(..MOST_WIDTH) {
                     Some(room) => room.copy_from_slice(row),
                     None => out.copy_from_slice(&row[..out.len()]),
                 }
@@ -189,41 +153,6 @@ impl Grid {
 #[inline(always)]
 fn length_of(key: u8, value: u8) -> usize {
     LENGTHS_BYTES + usize::from(key) + usize::from(value.saturating_sub(1))
-}
-
-fn kind_of(column: &[u8]) -> u8 {
-    if column[1..] == column[..column.len() - 1] {
-        return CONSTANT;
-    }
-    let mut seen = [0u64; 4];
-    for &byte in &column[column.len() / 2..][..SAMPLED_BYTES] {
-        seen[usize::from(byte / 64)] |= 1 << (byte % 64);
-    }
-    let values: u32 = seen.iter().map(|bits| bits.count_ones()).sum();
-    if values >= LEAST_PLAIN_VALUES { PLAIN } else { CODED }
-}
-
-/// Transposes each square of eight words that lie above each other. Doing so again undoes it.
-#[inline(always)]
-fn turn<const WORDS: usize>(tile: &mut Tile<WORDS>) {
-    swap_corners::<WORDS, 4>(tile, 0xffff_ffff);
-    swap_corners::<WORDS, 2>(tile, 0xffff_0000_ffff);
-    swap_corners::<WORDS, 1>(tile, 0xff_00ff_00ff_00ff);
-}
-
-/// In each square of twice `SIDE` bytes, swaps the upper right quarter with the lower left.
-#[inline(always)]
-#[expect(clippy::needless_range_loop, reason = "it indexes two rows of the tile")]
-fn swap_corners<const WORDS: usize, const SIDE: usize>(tile: &mut Tile<WORDS>, left_half: u64) {
-    for pair in 0..WORD / 2 {
-        let upper = pair / SIDE * 2 * SIDE + pair % SIDE;
-        for index in 0..WORDS {
-            let swapped =
-                (tile[upper][index] >> (8 * SIDE) ^ tile[upper + SIDE][index]) & left_half;
-            tile[upper][index] ^= swapped << (8 * SIDE);
-            tile[upper + SIDE][index] ^= swapped;
-        }
-    }
 }
 
 #[cfg(test)]
@@ -256,7 +185,8 @@ mod tests {
         let (mut unpacker, mut grids) = (Unpacker::default(), 0);
         for _ in 0..1000 {
             let encoded = random_rows(&mut random);
-            let (packed, mut unpacked) = (packer.pack(&encoded), vec![7; encoded.len()]);
+            let (mut packed, mut unpacked) = (Vec::new(), vec![7; encoded.len()]);
+            packer.pack(&encoded, &mut packed);
             grids += usize::from(packed[0] == TAG);
             assert_eq!(unpacker.unpack(&packed, &mut unpacked), Some(()));
             assert_eq!(unpacked, encoded);
@@ -276,8 +206,11 @@ mod tests {
         let mut encoded = Vec::new();
         (0..=255).for_each(|byte| put_row(&mut encoded, &[0, 0, 9], Some(&[1, 2, 3, 4, byte])));
         let header = [TAG, 0, 1, 0, 0, 10];
-        let (kinds, constants) = ([0, 0, 0, 0, 0, 0, 0, 0, 0, 1], [3, 6, 0, 0, 9, 1, 2, 3, 4]);
-        let stored = [&header[..], &kinds, &constants, &Vec::from_iter(0..=255)].concat();
-        assert!(Packer::default().pack(&encoded).starts_with(&stored));
+        let constants = [3, 6, 0, 0, 9, 1, 2, 3, 4].map(|byte| [0, byte]);
+        let steps_of_one = [&[3, 0, 1, 0, 0xfe][..], &[0xff; 31]].concat();
+        let stored = [&header[..], constants.as_flattened(), &steps_of_one].concat();
+        let mut packed = Vec::new();
+        Packer::default().pack(&encoded, &mut packed);
+        assert_eq!(packed, stored);
     }
 }

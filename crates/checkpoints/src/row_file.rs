@@ -232,24 +232,26 @@ impl RowFileWriter {
         if self.file.is_empty() {
             self.file_first_slot = self.block_first_slot;
         }
-        let packed = self.compress();
-        self.store_block(packed);
-    }
-
-    fn store_block(&mut self, packed: Option<Vec<u8>>) {
-        let stored = packed.as_ref().unwrap_or(&self.block);
-        self.index.put_u16_le(self.block_first_slot);
-        self.index.put_u16_le(self.last_slot);
-        self.index.put_u32_le(stored.len() as u32);
-        self.index.put_u32_le(self.block.len() as u32);
-        let checksum = xxh3_64(stored);
-        self.index.put_u64_le(checksum);
         // A large file gets all its room at once, as the allocator would keep each smaller buffer.
         if self.file.len() > MAX_BLOCK_BYTES {
             self.file.reserve_exact((FILE_BYTES + MAX_BLOCK_BYTES).saturating_sub(self.file.len()));
         }
         let start = self.file.len();
-        self.file.extend_from_slice(stored);
+        if !self.compress() {
+            self.file.truncate(start);
+            self.file.extend_from_slice(&self.block);
+        }
+        self.index_block(start);
+    }
+
+    /// Ends the block that the file has from `start` on.
+    fn index_block(&mut self, start: usize) {
+        let checksum = xxh3_64(&self.file[start..]);
+        self.index.put_u16_le(self.block_first_slot);
+        self.index.put_u16_le(self.last_slot);
+        self.index.put_u32_le((self.file.len() - start) as u32);
+        self.index.put_u32_le(self.block.len() as u32);
+        self.index.put_u64_le(checksum);
         if self.summing == Summing::StoredBlocks {
             let (slots, raw_bytes) =
                 (self.block_first_slot..self.last_slot + 1, self.block.len() as u32);
@@ -266,19 +268,19 @@ impl RowFileWriter {
         self.block.clear();
     }
 
-    /// Compression is the most expensive step for a row, so it is used only where it saves an
-    /// eighth.
-    fn compress(&mut self) -> Option<Vec<u8>> {
+    /// Appends the block to the file, compressed. It returns false unless that saves an eighth.
+    fn compress(&mut self) -> bool {
         if self.blocks_until_try > 0 {
             self.blocks_until_try -= 1;
-            return None;
+            return false;
         }
-        let packed = self.packer.pack(&self.block);
-        if packed.len() * 8 > self.block.len() * 7 {
+        let start = self.file.len();
+        self.packer.pack(&self.block, &mut self.file);
+        let is_worth_it = (self.file.len() - start) * 8 <= self.block.len() * 7;
+        if !is_worth_it {
             self.blocks_until_try = BLOCKS_BETWEEN_TRIES;
-            return None;
         }
-        Some(packed)
+        is_worth_it
     }
 }
 
@@ -287,10 +289,10 @@ fn a_bit_that_flips_while_a_block_is_compressed_changes_the_sum() {
     let sum_with_flip = |flip: u8| {
         let mut writer = RowFileWriter { summing: Summing::StoredBlocks, ..Default::default() };
         (0..=255).for_each(|byte| writer.push(&[0, 0, 9, byte], Some(b"a balance")));
-        let (given, mut packed) = (sum_of_distinct(&writer.block), writer.compress().unwrap());
-        let balance = packed.windows(9).position(|bytes| bytes == b"a balance").unwrap();
-        packed[balance] ^= flip;
-        writer.store_block(Some(packed));
+        let given = sum_of_distinct(&writer.block);
+        assert!(writer.compress());
+        *writer.file.last_mut().unwrap() ^= flip;
+        writer.index_block(0);
         (given, writer.row_sum)
     };
     let ((given, intact), (_, flipped)) = (sum_with_flip(0), sum_with_flip(4));

@@ -3,8 +3,6 @@
 //! The replica that uploads takes it from the blocks of its finished files. The others take it from
 //! their writes, and need not sort those. So equal sums show that the files hold what every replica does.
 
-use std::iter::from_fn;
-
 use ledgerline_protocol::TableChanges;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -14,8 +12,12 @@ use super::row_file::take_row;
 const BUCKET_WRITES: usize = 4096;
 
 /// The sum of encoded rows, of which no two have the same key.
-pub(super) fn sum_of_distinct(encoded: &[u8]) -> u64 {
-    keys_and_hashes(encoded).map(|(_, hash)| hash).fold(0, u64::wrapping_add)
+pub(super) fn sum_of_distinct(mut encoded: &[u8]) -> u64 {
+    let mut sum = 0u64;
+    while !encoded.is_empty() {
+        sum = sum.wrapping_add(take_hashed(&mut encoded).1);
+    }
+    sum
 }
 
 /// The sum of the last row of each key.
@@ -26,8 +28,9 @@ pub(super) fn sum_of_last(changes: &TableChanges) -> u64 {
     let usual_writes = changes.writes / count / 8 * 9;
     let mut buckets = Vec::from_iter((0..count).map(|_| Vec::with_capacity(usual_writes)));
     for block in &changes.blocks {
-        block.read(|encoded| {
-            for (key, hash) in keys_and_hashes(encoded) {
+        block.read(|mut encoded| {
+            while !encoded.is_empty() {
+                let (key, hash) = take_hashed(&mut encoded);
                 let key = xxh3_128_with_seed(key, seed);
                 let key = [(key >> 64) as u64, key as u64];
                 buckets[key[0] as usize & (count - 1)].push((key, hash));
@@ -54,14 +57,10 @@ pub(super) fn sum_of_last(changes: &TableChanges) -> u64 {
     sum
 }
 
-/// Each row's key, and a hash of all that is stored of the row.
+/// Takes a row, and returns its key and a hash of all that is stored of it.
 #[inline(always)]
-fn keys_and_hashes(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], u64)> {
-    from_fn(move || {
-        let before = rest;
-        (!before.is_empty()).then(|| {
-            let (key, _) = take_row(&mut rest).expect("a buffer of rows is damaged");
-            (key, xxh3_64(&before[..before.len() - rest.len()]))
-        })
-    })
+fn take_hashed<'a>(encoded: &mut &'a [u8]) -> (&'a [u8], u64) {
+    let before = *encoded;
+    let (key, _) = take_row(encoded).expect("a buffer of rows is damaged");
+    (key, xxh3_64(&before[..before.len() - encoded.len()]))
 }

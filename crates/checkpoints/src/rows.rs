@@ -13,13 +13,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableId, slot_of, table_of};
+use ledgerline_engine::prefetch;
 
 use super::columns::Unpacker;
 use super::layer::overlap;
 use super::objects::{Objects, block_on, spawn};
 use super::plan::bytes_within;
 use super::row_file::{Block, Row, RowFile, leading_bytes, rows_in, take_row};
-use super::sorter::order_keeping_last;
+use super::sorter::{Spreader, order_keeping_last};
 use super::{CheckpointStore, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
@@ -29,6 +30,8 @@ const MAX_REQUEST_BYTES: u64 = 4 << 20;
 const LEAST_LAYER_BYTES: u64 = 384 << 10;
 /// How many rows a batch has, if all layers have as many as the newest.
 const BATCH_ROWS: usize = 4096;
+const CACHE_LINE_BYTES: usize = 64;
+const MOST_PREFETCHED_LINES: usize = 48;
 
 impl Piece {
     /// About how much memory reading it takes.
@@ -72,6 +75,7 @@ pub struct Rows {
     /// The indexes of those of its rows that count, in key order, and how many were given out.
     order: Vec<u64>,
     given: usize,
+    spreader: Spreader,
     replaces: bool,
     time: Option<LedgerTime>,
     /// How many of the layers' rows have been in a batch, and how many of them a base would keep.
@@ -132,7 +136,7 @@ impl Rows {
         let last_key = ends.chain(share.map(|(key, _)| key)).min().unwrap_or_default().to_vec();
         let last = (number_of(&last_key), &last_key[..]);
         for (Cursor { raw, left, .. }, cursor) in cursors.iter_mut().zip(0..) {
-            let mut rest = &raw[left.clone()];
+            let (mut rest, start) = (&raw[left.clone()], left.start);
             while let Some((key, value)) = take_row(&mut rest)
                 && let number = number_of(key)
                 && (number, key) <= last
@@ -144,8 +148,13 @@ impl Rows {
                 batch.push(RowSpan { cursor, key: key_end - key.len() as u32..key_end, value_end });
                 order.push(number);
             }
+            // The next batch takes about as much, and the processor cannot follow a hundred layers.
+            let next = left.start..left.end.min(2 * left.start - start + 2 * CACHE_LINE_BYTES);
+            next.step_by(CACHE_LINE_BYTES)
+                .take(MOST_PREFETCHED_LINES)
+                .for_each(|at| prefetch(raw, at));
         }
-        order_keeping_last(order, |index| batch[index as usize].row(cursors).0);
+        order_keeping_last(order, &mut self.spreader, |index| batch[index as usize].row(cursors).0);
         let is_live = |&index: &u64| batch[index as usize].value_end.is_some();
         self.passed += batch.len() as u64;
         self.kept += order.iter().copied().filter(is_live).count() as u64;

@@ -20,7 +20,7 @@ use super::layer::overlap;
 use super::objects::{Objects, block_on, spawn};
 use super::plan::bytes_within;
 use super::row_file::{Block, Row, RowFile, leading_bytes, rows_in, take_row};
-use super::sorter::{Spreader, order_keeping_last};
+use super::sorter::order_keeping_last;
 use super::{CheckpointStore, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
@@ -75,7 +75,6 @@ pub struct Rows {
     /// The indexes of those of its rows that count, in key order, and how many were given out.
     order: Vec<u64>,
     given: usize,
-    spreader: Spreader,
     replaces: bool,
     time: Option<LedgerTime>,
     /// How many of the layers' rows have been in a batch, and how many of them a base would keep.
@@ -154,7 +153,7 @@ impl Rows {
                 .take(MOST_PREFETCHED_LINES)
                 .for_each(|at| prefetch(raw, at));
         }
-        order_keeping_last(order, &mut self.spreader, |index| batch[index as usize].row(cursors).0);
+        order_keeping_last(order, |index| batch[index as usize].row(cursors).0);
         let is_live = |&index: &u64| batch[index as usize].value_end.is_some();
         self.passed += batch.len() as u64;
         self.kept += order.iter().copied().filter(is_live).count() as u64;

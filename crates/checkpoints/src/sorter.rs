@@ -9,22 +9,15 @@ use super::row_file::{leading_bytes, rows_in, take_row};
 
 /// A bucket grows by at least a few rows at a time.
 const LEAST_GROWTH_BYTES: usize = 256;
-const SHORT_ROW_BYTES: usize = 64;
-/// Fewer numbers are sorted by insertion, and more would not stay in the processor's cache.
-const SPREAD_NUMBERS: Range<usize> = 24..1 << 16;
 
 /// Puts some rows in the order of their keys, and leaves out all but the last row of each key.
 ///
 /// `order` comes with a number for each row, such that a smaller number means a smaller key. It
 /// ends with the indexes of the rows. Keys are compared only where the numbers' top bits are equal.
-pub(super) fn order_keeping_last<'a>(
-    order: &mut Vec<u64>,
-    spreader: &mut Spreader,
-    key_of: impl Fn(u64) -> &'a [u8],
-) {
+pub(super) fn order_keeping_last<'a>(order: &mut Vec<u64>, key_of: impl Fn(u64) -> &'a [u8]) {
     let index_mask = (order.len() as u64).next_power_of_two() - 1;
     order.iter_mut().zip(0..).for_each(|(number, index)| *number = *number & !index_mask | index);
-    spreader.sort(order);
+    order.sort_unstable();
     let key = |number: &u64| key_of(number & index_mask);
     let (mut kept, mut start) = (0, 0);
     while let Some(&first) = order.get(start) {
@@ -48,82 +41,6 @@ pub(super) fn order_keeping_last<'a>(
     order.truncate(kept);
 }
 
-/// Reusable buffers for sorting numbers. Those of keys are mostly spread evenly over some range, so
-/// one pass puts each next to its place.
-#[derive(Default)]
-pub(super) struct Spreader {
-    copy: Vec<u64>,
-    /// Where the next number of each bin goes.
-    places: Vec<u32>,
-}
-
-impl Spreader {
-    fn sort(&mut self, numbers: &mut [u64]) {
-        // A crowded bin gets a second pass, as the numbers of two slots lie far apart.
-        for crowd in self.spread(numbers) {
-            let crowd = &mut numbers[crowd];
-            self.spread(crowd)
-                .into_iter()
-                .for_each(|crowd_within| crowd[crowd_within].sort_unstable());
-        }
-        for end in 1..numbers.len() {
-            let (number, mut place) = (numbers[end], end);
-            while place > 0 && numbers[place - 1] > number {
-                numbers[place] = numbers[place - 1];
-                place -= 1;
-            }
-            numbers[place] = number;
-        }
-    }
-
-    /// Orders numbers by bins of equal width. Returns those that are too crowded to sort by insertion.
-    fn spread(&mut self, numbers: &mut [u64]) -> Vec<Range<usize>> {
-        let Spreader { copy, places } = self;
-        if !SPREAD_NUMBERS.contains(&numbers.len()) {
-            numbers.sort_unstable();
-            return Vec::new();
-        }
-        let widen =
-            |(least, most): (u64, u64), &number: &u64| (least.min(number), most.max(number));
-        let (least, most) = numbers.iter().fold((u64::MAX, 0), widen);
-        let shift = ((most - least) | 1).ilog2().saturating_sub(numbers.len().ilog2());
-        let bin_of = |number: u64| (number.wrapping_sub(least) >> shift) as usize;
-        places.clear();
-        places.resize(bin_of(most) + 1, 0);
-        numbers.iter().for_each(|&number| places[bin_of(number)] += 1);
-        let (mut crowds, mut start) = (Vec::new(), 0);
-        for place in places.iter_mut() {
-            let count = std::mem::replace(place, start as u32) as usize;
-            if count >= SPREAD_NUMBERS.start {
-                crowds.push(start..start + count);
-            }
-            start += count;
-        }
-        numbers.clone_into(copy);
-        for &number in &*copy {
-            let place = &mut places[bin_of(number)];
-            numbers[*place as usize] = number;
-            *place += 1;
-        }
-        crowds
-    }
-}
-
-/// Appends the first so many bytes of `rows`. Copying a fixed number is quicker than calling the C
-/// library, so `out` should have room for [`SHORT_ROW_BYTES`] more.
-#[inline(always)]
-fn append_row(out: &mut Vec<u8>, rows: &[u8], bytes: usize) {
-    let end = out.len() + bytes;
-    match rows.first_chunk::<SHORT_ROW_BYTES>() {
-        Some(chunk) if bytes <= SHORT_ROW_BYTES / 2 => {
-            out.extend_from_slice(&chunk[..SHORT_ROW_BYTES / 2])
-        }
-        Some(chunk) if bytes <= SHORT_ROW_BYTES => out.extend_from_slice(chunk),
-        _ => out.extend_from_slice(&rows[..bytes]),
-    }
-    out.truncate(end);
-}
-
 /// Most keys are short, and comparing them here is quicker than calling the C library.
 #[inline]
 fn is_same(left: &[u8], right: &[u8]) -> bool {
@@ -137,7 +54,6 @@ pub struct SlotSorter {
     /// Where each row lies, and where its key does.
     places: Vec<[Range<usize>; 2]>,
     order: Vec<u64>,
-    spreader: Spreader,
     sorted: Vec<u8>,
 }
 
@@ -155,7 +71,7 @@ impl SlotSorter {
 
     /// Copies the last row of each key to `sorted`, and returns their number.
     fn copy_sorted(&mut self, rows: &[u8]) -> Option<usize> {
-        let SlotSorter { places, order, spreader, sorted } = self;
+        let SlotSorter { places, order, sorted } = self;
         places.clear();
         order.clear();
         let mut rest = rows;
@@ -167,12 +83,11 @@ impl SlotSorter {
             places.push([start..end, key_end - key.len()..key_end]);
             order.push(leading_bytes(&key[KEY_PREFIX_BYTES..]));
         }
-        order_keeping_last(order, spreader, |index| &rows[places[index as usize][1].clone()]);
+        order_keeping_last(order, |index| &rows[places[index as usize][1].clone()]);
         sorted.clear();
-        sorted.reserve(rows.len() + SHORT_ROW_BYTES);
+        sorted.reserve(rows.len());
         for &index in &*order {
-            let [row, _] = &places[index as usize];
-            append_row(sorted, &rows[row.start..], row.len());
+            sorted.extend_from_slice(&rows[places[index as usize][0].clone()]);
         }
         Some(order.len())
     }
@@ -211,14 +126,13 @@ impl RangeSorter {
                 while !rest.is_empty() {
                     let before = rest;
                     let (key, _) = take_row(&mut rest).expect("a block holds only rows");
-                    let row_bytes = before.len() - rest.len();
-                    let room_bytes = row_bytes.max(SHORT_ROW_BYTES);
+                    let row = &before[..before.len() - rest.len()];
                     let bucket = &mut buckets[usize::from(slot_of(key) - slots.start)];
-                    if bucket.capacity() - bucket.len() < room_bytes {
+                    if bucket.capacity() - bucket.len() < row.len() {
                         let bytes = usual_bytes.saturating_sub(bucket.len()).max(bucket.len() / 2);
-                        bucket.reserve_exact(bytes.max(room_bytes).max(LEAST_GROWTH_BYTES));
+                        bucket.reserve_exact(bytes.max(row.len()).max(LEAST_GROWTH_BYTES));
                     }
-                    append_row(bucket, before, row_bytes);
+                    bucket.extend_from_slice(row);
                 }
             });
         }
@@ -227,20 +141,5 @@ impl RangeSorter {
             visit(bucket, &slot_sorter.sorted, count)?;
         }
         Ok(())
-    }
-}
-
-#[test]
-fn numbers_are_sorted_however_they_are_spread() {
-    use rand::{RngExt, SeedableRng};
-    let (mut random, mut spreader) = (rand::rngs::StdRng::seed_from_u64(1), Spreader::default());
-    for count in (0..300).chain([5000, 70_000]) {
-        // Few bits in a mask make clusters within clusters, and repeats.
-        let mask = (0..count % 5).fold(u64::MAX, |mask, _| mask & random.random::<u64>());
-        let mut numbers = Vec::from_iter((0..count).map(|_| random.random::<u64>() & mask));
-        let mut expected = numbers.clone();
-        expected.sort_unstable();
-        spreader.sort(&mut numbers);
-        assert_eq!(numbers, expected);
     }
 }

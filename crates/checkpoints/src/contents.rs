@@ -67,15 +67,13 @@ pub struct Hold(#[expect(dead_code)] Pin);
 pub struct DataFile {
     /// Where it lies in any store.
     pub path: String,
-    /// Its size, if that is known without a request.
-    pub bytes: Option<u64>,
-    pub(super) rows: Option<RowFile>,
+    rows: Option<RowFile>,
 }
 
 impl DataFile {
     /// A file whose name ends in the checksum of all its bytes, and an extension.
     pub(super) fn named(path: String) -> DataFile {
-        DataFile { path, bytes: None, rows: None }
+        DataFile { path, rows: None }
     }
 
     /// Where a ledger's own store has a second copy of it, if any.
@@ -135,11 +133,7 @@ impl Contents {
                 others.extend(part.keys.into_iter().map(|file| file.path));
             }
         }
-        let rows = rows.into_iter().map(|file| DataFile {
-            path: file.path.clone(),
-            bytes: Some(file.bytes),
-            rows: Some(file),
-        });
+        let rows = rows.into_iter().map(|it| DataFile { path: it.path.clone(), rows: Some(it) });
         Ok(rows.chain(others.into_iter().map(DataFile::named)).collect())
     }
 

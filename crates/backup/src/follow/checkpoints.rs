@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{Stream, StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use ledgerline_checkpoints::{
     CheckpointStoreError, Contents, DataFile, Files, KnownIndexes, Manifest,
 };
 use ledgerline_protocol::Epoch;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Ending, RETRY_AFTER, Session};
 use crate::points::{INDEXES, PointDocument, PointName, index_path};
@@ -26,10 +26,6 @@ const LONGEST_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 const POINTS_WITH_LATE_SEGMENTS: usize = 32;
 /// A collection may take a file away now and then. So only this many failures in a row are a problem.
 const PASSING_FAILURES: u32 = 10;
-
-/// A checkpoint's files are copied at this rate, unless that would take longer than this.
-const EVEN_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
-const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 
 struct Copier<'a> {
     session: &'a Session,
@@ -76,25 +72,6 @@ pub(super) async fn copy(
         }
         _ = checkpoints.changed().await;
     }
-}
-
-/// Gives out files at an even pace. In a burst they would fill any disk or link that the backup shares
-/// with the order log, whose syncs would then wait behind them.
-fn spread(files: Vec<DataFile>) -> impl Stream<Item = DataFile> {
-    let bytes: u64 = files.iter().filter_map(|file| file.bytes).sum();
-    let bytes_per_second = EVEN_BYTES_PER_SECOND.max(bytes as f64 / LONGEST_SPREAD.as_secs_f64());
-    let mut due = Instant::now();
-    stream::iter(files).then(move |file| {
-        // Time that was lost, as in an outage, is not made up for.
-        let start = due.max(Instant::now());
-        due = start + Duration::from_secs_f64(file.bytes.unwrap_or(0) as f64 / bytes_per_second);
-        async move {
-            if start > Instant::now() {
-                sleep_until(start).await;
-            }
-            file
-        }
-    })
 }
 
 impl Copier<'_> {
@@ -161,7 +138,7 @@ impl Copier<'_> {
         let known = &mut self.indexes;
         let (contents, hold) =
             store.read(move |store| store.contents(manifest, follower.publishes, known)).await?;
-        self.copy_files(&contents, copied.unwrap_or_default(), is_handover).await?;
+        self.copy_files(&contents, copied.unwrap_or_default()).await?;
         drop(hold);
 
         points.push(name);
@@ -228,13 +205,7 @@ impl Copier<'_> {
     }
 
     /// Copies what the backup lacks. It has the segments of the checkpoints before `segments_from`.
-    /// If epochs wait for the copy, it `is_urgent`.
-    async fn copy_files(
-        &mut self,
-        contents: &Contents,
-        segments_from: Epoch,
-        is_urgent: bool,
-    ) -> Result<()> {
+    async fn copy_files(&mut self, contents: &Contents, segments_from: Epoch) -> Result<()> {
         let follower = &self.session.follower;
         let (backup, from) = (&follower.backup, &follower.store.unchecked_files());
         // Whenever the backup's files are listed anew, so are all segments. That mends any hole.
@@ -257,12 +228,7 @@ impl Copier<'_> {
         let copied = HashSet::<String>::from_iter(copied.into_iter().map(|file| file.path));
         files.extend(segments.into_iter().filter(|file| !copied.contains(&file.path)));
 
-        let files = if is_urgent {
-            stream::iter(files).left_stream()
-        } else {
-            spread(files).right_stream()
-        };
-        let copies = files.map(|file: DataFile| async move {
+        let copies = stream::iter(files).map(|file: DataFile| async move {
             let bytes = file.read(from).await?;
             follower.upload(&file.path, bytes).await.map(|()| file.path)
         });

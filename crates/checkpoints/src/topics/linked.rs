@@ -7,7 +7,6 @@ use futures::{StreamExt, stream};
 use ledgerline_protocol::Epoch;
 
 use super::segment::SegmentName;
-use crate::Listed;
 use crate::objects::REQUESTS_AT_ONCE;
 use crate::{CheckpointStore, DataFile, Manifest, Result};
 
@@ -33,12 +32,9 @@ impl CheckpointStore {
         let edge = |epoch: Epoch| format!("{folder}/{:020}", epoch.0);
         let objects = self.objects.once();
         let listed = objects.list_between(&folder, edge(epochs.start)..edge(epochs.end));
-        let segments = listed.await?.into_iter();
-        let segments =
-            segments.filter(|object| SegmentName::parse(&object.path, &folder).is_some());
-        let file =
-            |object: Listed| DataFile { bytes: Some(object.bytes), ..DataFile::named(object.path) };
-        Ok(segments.map(file).collect())
+        let paths = listed.await?.into_iter().map(|object| object.path);
+        let paths = paths.filter(|path| SegmentName::parse(path, &folder).is_some());
+        Ok(paths.map(DataFile::named).collect())
     }
 
     /// Fails as for a missing file unless `files` hold every segment that a checkpoint links to.

@@ -161,6 +161,8 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.
 - [inserted-tables](inserted-tables.md): saved filters, files that are written once, and what still grows with age.
+- [row-sums](row-sums.md): replicas compare the rows in a checkpoint's files with their own, without a second sort.
+- [cheaper-saving](cheaper-saving.md): bit planes, fewer images and larger checkpoints, and what a billion entries cost.
 - [row-files](row-files.md): tables that are mostly inserted into append their rows, and RocksDB merges only an index.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.

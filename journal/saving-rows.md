@@ -35,9 +35,11 @@ busy row's repeats within an epoch in, which the engine drops. Figures are the b
 - Images are due by the number of changed rows, which nobody now knows without sorting. The number of writes is up to three times as large, so the rows are counted in a sample of slots.
 - A layer of 128 MiB or more, of a table that is hardly overwritten, waits until the newer ones are thirty times its size, and not ten. By calculation, that spares a 400 GB table its second rewrite.
 
-**The price** is that the sum vouches for the writes, and no longer for the very bytes that are uploaded. A bit that flips in the uploader's memory before the sort used to halt the ledger. It now reaches the file, as one that flipped during compression always could.
+**The price** is that the sum vouches for the writes, and no longer for the very bytes that are uploaded. A bit that flips in the uploader's memory before the sort used to halt the ledger. It now reaches the file, as one that flipped during compression always could. [That check has been restored.](row-sums.md)
 
 ## A grid compresses in half the time
+
+[Bit planes](cheaper-saving.md) have since replaced its use of Zstandard.
 
 Turning rows into columns took two fifths of the time, byte by byte, and Zstandard spent much of the rest on columns that are constant or random.
 
@@ -87,7 +89,7 @@ delta replaces. A base that is written from memory would spare that, but it woul
 ## A backup and the p99: not explained
 
 With a backup, the p99 was [over three times as high](runs/benchmarks-new-features.md). The guess was the copying of checkpoints: eight files of 16 MiB at once, which the backup's store syncs on the ledger's disk.
-A follower now spreads a checkpoint's files over up to 5 s. **That it lowers the p99 is not shown.** The machine had a load of 60 to 140 from other work throughout.
+A follower was made to spread a checkpoint's files over up to 5 s. **That it lowers the p99 is not shown.** The machine had a load of 60 to 140 from other work throughout.
 
 | trial | what it showed |
 | --- | --- |
@@ -97,4 +99,16 @@ A follower now spreads a checkpoint's files over up to 5 s. **That it lowers the
 | The same beside 512 MiB of plain files, written eight at once or evenly; four times each | 13 to 18 ms alone, 15 to 21 in a burst, and 16 to 18 evenly. |
 
 So on this VM's disk a burst hardly delays a sync. That leaves the cores that the benchmark's S3 server and relay take in a burst, and the log servers' reads from disk for a follower that is behind.
-`scripts/benchmark-backup.py --store-dir` puts the backup on another disk. Run it on an idle machine, and delete the pace if it gains nothing there.
+`scripts/benchmark-backup.py --store-dir` puts the backup on another disk.
+
+### The pace is deleted
+
+One build of the ledger, on the hub, had 5 million wallets and a backup 80 ms away. The follower started with the load, so each run includes its first full copy. Runs took turns, ahead of other work on a busy machine, and were not verified.
+
+| p99, ms | no backup | paced | not paced | not paced, with the backup in memory |
+| --- | --- | --- | --- | --- |
+| 2 x 2 at 600,000/s for 6 s, with a checkpoint every 2 s | 122, 87 | 91, 100, 128 | 131, 113, 86 | 76, 85 |
+| 1 x 2 at 200,000/s for 9 s | 60 | 49 | 64 | |
+
+The first two pairs seemed to show that the pace helps, and the others did not. With a backup on the same disk the mean is within a tenth of that without one, and equal runs differ by half.
+**The factor of three did not come back, so its cause is still not known.** The two best runs had the backup off the ledger's disk, which points there. The first measurement had eight times the wallets in its first copy, and larger checkpoints.

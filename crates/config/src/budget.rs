@@ -77,6 +77,12 @@ impl Budget {
         Budget { scaled_down, ..self }
     }
 
+    /// How much a node has to save when it begins a checkpoint early. Larger checkpoints hold fewer
+    /// repeats and interrupt the epochs less often, but a restart replays more.
+    pub(super) fn checkpoint_bytes(self, least_bytes: u64) -> u64 {
+        (self.memory_bytes as u64 / 64).clamp(least_bytes, 4 * least_bytes)
+    }
+
     /// Lowers the engine's bounds to fit: a sixteenth of the memory for the epochs in flight, and a
     /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again

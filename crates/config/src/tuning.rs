@@ -56,7 +56,8 @@ pub struct Tuning {
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
     /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
     pub offer_from_bytes: Option<usize>,
-    /// A checkpoint is begun early once a node has this much to save. By default 256.
+    /// A checkpoint is begun early once a node has this much to save. By default a 64th of its memory,
+    /// from 256 to 1,024.
     pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive. By default 10,000.
     pub checkpoint_interval_ms: Option<u64>,
@@ -163,7 +164,8 @@ impl Config {
             hurries_full_batches: epoch_interval.is_none(),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
-            checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+            checkpoint_bytes: checkpoint_bytes
+                .unwrap_or(budget.checkpoint_bytes(usual.checkpoint_bytes)),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),
             most_traces: usual.most_traces.div_ceil(lanes as u32),
             // A lane that has the whole load needs room for 50 ms of it from one gateway.

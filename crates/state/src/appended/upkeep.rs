@@ -14,9 +14,11 @@ use crate::tables::Tables;
 
 /// All tables' runs together may take one part in so many of the memory.
 const MEMORY_PARTS: usize = 8;
-/// So many of a table's newest files keep their runs, which is over 20 million small rows. Those are
-/// the ones that retries, refunds and the like come back to.
-const FILES_WITH_RUNS: usize = 5;
+/// Files are so small that the runs of so many fit.
+const LEAST_FILES_WITH_RUNS: usize = 5;
+/// Up to so many of a table's newest files keep their runs, which is 80 million small rows. Retries, refunds
+/// and the like come back to those, and RocksDB's index is ten times slower.
+const MOST_FILES_WITH_RUNS: usize = 16;
 /// What a row takes in a run, with the copy that a merge makes of one file in so many.
 const RUN_BYTES_PER_ROW: usize = 10;
 const LEAST_FILE_ROWS: usize = 1 << 10;
@@ -55,7 +57,7 @@ impl Tables {
             return EAGER_FILE_ROWS;
         }
         let table_bytes = self.cache.memory_bytes() / MEMORY_PARTS / self.appending_tables();
-        (table_bytes / FILES_WITH_RUNS / RUN_BYTES_PER_ROW).max(LEAST_FILE_ROWS)
+        (table_bytes / LEAST_FILES_WITH_RUNS / RUN_BYTES_PER_ROW).max(LEAST_FILE_ROWS)
     }
 
     pub(super) fn piece_bytes(&self) -> u64 {
@@ -193,7 +195,7 @@ impl Tables {
             let (state, mut bytes) = (pile.state(), 0);
             for (newer_files, part) in state.parts.iter().rev().enumerate() {
                 bytes += part.memory_bytes();
-                let is_over = newer_files >= FILES_WITH_RUNS || bytes > table_bytes;
+                let is_over = newer_files >= MOST_FILES_WITH_RUNS || bytes > table_bytes;
                 if is_over && part.runs.is_some() && part.saved.index_bits.is_some() {
                     pile.edit_part(part.saved.number, |part| part.runs = None);
                 }

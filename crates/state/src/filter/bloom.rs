@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use ledgerline_engine::prefetch;
 
 /// A key's block is asked for so many keys ahead.
-pub(super) const PREFETCHED_KEYS: usize = 32;
+const PREFETCHED_KEYS: usize = 32;
 /// The size of what is kept of a key's hash.
 pub(super) const FINGERPRINT_BYTES: usize = 5;
 /// So many blocks go to a file, or come from one, at a time.
@@ -77,14 +77,13 @@ impl Bloom {
     }
 
     #[inline]
-    pub fn may_hold(&self, fingerprint: u64) -> bool {
-        let words = self.block(fingerprint).iter().zip(bits_of(fingerprint));
-        words.fold(0, |unset, (word, bits)| unset | (bits & !word.load(Relaxed))) == 0
+    pub fn probe(&self, fingerprint: u64) -> Probe<'_> {
+        Probe { block: self.block(fingerprint), fingerprint }
     }
 
     /// Begins to load a key's block.
     #[inline]
-    pub fn prefetch(&self, fingerprint: u64) {
+    fn prefetch(&self, fingerprint: u64) {
         prefetch(&self.blocks, self.index_of(fingerprint));
     }
 
@@ -96,6 +95,25 @@ impl Bloom {
     #[inline]
     fn index_of(&self, fingerprint: u64) -> usize {
         ((u128::from(fingerprint) * self.blocks.len() as u128) >> (8 * FINGERPRINT_BYTES)) as usize
+    }
+}
+
+/// A key, and the block that has its bits.
+pub(super) struct Probe<'a> {
+    block: &'a [AtomicU64; 8],
+    fingerprint: u64,
+}
+
+impl Probe<'_> {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.block, 0);
+    }
+
+    #[inline]
+    pub fn may_hold(&self) -> bool {
+        let words = self.block.iter().zip(bits_of(self.fingerprint));
+        words.fold(0, |unset, (word, bits)| unset | (bits & !word.load(Relaxed))) == 0
     }
 }
 

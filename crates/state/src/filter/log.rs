@@ -116,7 +116,8 @@ impl Log {
             let header = [&[section][..], &count.to_le_bytes(), &xxh3_64(&body).to_le_bytes()];
             let header = header.concat();
             self.extent.pass(&header, fingerprints.len());
-            blocks.extend(header.into_iter().chain(body));
+            blocks.extend_from_slice(&header);
+            blocks.extend_from_slice(&body);
         }
         file.write_all(&blocks)
     }

@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::bloom::{Bloom, FINGERPRINT_BYTES, PREFETCHED_KEYS};
+use self::bloom::{Bloom, FINGERPRINT_BYTES, Probe};
 use self::built::Built;
 use self::log::{Extent, Log};
 
@@ -41,6 +41,8 @@ const LEAST_BITS_PER_KEY: u64 = 6;
 const SHARP_BITS_PER_KEY: u64 = 10;
 /// A section has room for at least so many keys.
 const LEAST_KEYS: u64 = 64;
+/// So many keys' blocks are asked for together.
+const BURST_KEYS: usize = 128;
 /// A writer passes its keys on once it has so many.
 pub(super) const KEYS_AT_ONCE: usize = u16::MAX as usize;
 /// A log is made anew once it has this many times the keys of its table, and is not tiny.
@@ -83,18 +85,16 @@ impl Blooms {
     /// Says for each key whether RocksDB surely has no row under it.
     pub fn rule_out(&self, keys: &[&[u8]]) -> Vec<bool> {
         let (sections, mut answers) = (self.current(), Vec::with_capacity(keys.len()));
-        let mut places = [None; PREFETCHED_KEYS];
-        for index in 0..keys.len() + PREFETCHED_KEYS {
-            let place: &mut Option<(&Bloom, u64)> = &mut places[index % PREFETCHED_KEYS];
-            if index >= PREFETCHED_KEYS {
-                answers.push(place.is_some_and(|(bloom, it)| !bloom.may_hold(it)));
-            }
-            *place = keys.get(index).and_then(|key| {
+        let mut probes = Vec::with_capacity(keys.len().min(BURST_KEYS));
+        for burst in keys.chunks(BURST_KEYS) {
+            probes.extend(burst.iter().map(|key| {
                 let (section, fingerprint) = split(self.hash(key));
-                let bloom = sections[place_of(table_of(key), section)].as_deref()?;
-                bloom.prefetch(fingerprint);
-                Some((bloom, fingerprint))
-            });
+                Some(sections[place_of(table_of(key), section)].as_deref()?.probe(fingerprint))
+            }));
+            // A prefetch waits for its page's address, and those waits overlap only back to back.
+            probes.iter().flatten().for_each(Probe::prefetch);
+            answers
+                .extend(probes.drain(..).map(|probe| probe.is_some_and(|probe| !probe.may_hold())));
         }
         self.count(keys.iter().zip(&answers).filter(|it| *it.1).map(|(&key, _)| (key, false)));
         answers

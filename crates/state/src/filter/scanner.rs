@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use ledgerline_api::erased::TableId;
 use ledgerline_support::background;
 
+use super::SECTIONS;
 use crate::error::{Result, StateStoreError};
 use crate::tables::Tables;
 
-/// So much of a log takes a start about 0.4 s of CPU.
+/// So much of a log takes a start about 0.4 s of CPU. Each two cores get that, up to one core for each section.
 const QUICK_LOG_BYTES: u64 = 64 << 20;
 
 impl Tables {
@@ -25,7 +26,8 @@ impl Tables {
                     Err(error) => tracing::warn!(%error, "a filter waits for the next checkpoint"),
                 }
             }
-            self.filters.keep_built(table, QUICK_LOG_BYTES, is_stopped);
+            let quick_bytes = QUICK_LOG_BYTES * self.cores.min(SECTIONS).div_ceil(2) as u64;
+            self.filters.keep_built(table, quick_bytes, is_stopped);
         }
     }
 }

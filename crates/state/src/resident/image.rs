@@ -36,6 +36,11 @@ use crate::tables::Tables;
 
 /// A small table that changes all the time is not worth an image at every checkpoint.
 const LEAST_CHECKPOINTS: u32 = 4;
+/// A table of so many rows waits for more changes than it has rows, if a restart has the cores for them.
+const LARGE_TABLE_ROWS: usize = 1 << 20;
+/// That is as many as each core applies in about half a second, and at most so many for each row.
+const CHANGES_PER_CORE: usize = 4 << 20;
+const MOST_CHANGES_PER_ROW: usize = 4;
 /// A checkpoint remembers twice as many of its ancestors.
 const MOST_CHECKPOINTS: u32 = 1024;
 /// Rows of numbers hardly shrink. While they don't, only one block in so many tries.
@@ -75,14 +80,23 @@ pub struct Image<'a> {
     changed_rows: usize,
 }
 
+/// How many rows may change before a table needs a new image. Writing one costs as much as saving them.
+fn most_changes(rows: usize, cores: usize) -> usize {
+    match rows < LARGE_TABLE_ROWS {
+        true => rows,
+        false => (cores * CHANGES_PER_CORE).clamp(rows, rows * MOST_CHANGES_PER_ROW),
+    }
+}
+
 impl StateStore {
-    /// A resident table that has no image, or whose changes since its image are as many as its rows.
+    /// A resident table that has no image, or whose changes since its image would slow a restart.
     pub fn table_due_for_image(&self) -> Option<TableId> {
         let mut tables = self.tables.residents.all();
         let due = tables.find(|(_, table)| {
             let status = table.status.lock();
+            let most_changes = most_changes(status.rows, self.tables.cores);
             let is_outdated = status.checkpoints >= MOST_CHECKPOINTS
-                || (status.checkpoints >= LEAST_CHECKPOINTS && status.changed_rows > status.rows);
+                || (status.checkpoints >= LEAST_CHECKPOINTS && status.changed_rows > most_changes);
             status.is_in_engine && !table.is_stored() && (status.image_bytes == 0 || is_outdated)
         });
         due.map(|(id, _)| id)

@@ -181,6 +181,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [zones](zones.md): who knows the zones, and steps that each bear the loss of one.
 - [waits-when-a-zone-dies](waits-when-a-zone-dies.md): where the wait goes when a zone dies or returns, and why nodes looped through state syncs.
 - [partial-failures](partial-failures.md): waits timed on a simulated clock, hedged appends, quicker reconfigurations, and what an epoch costs.
+- [planned-changes](planned-changes.md): a resize or an activation takes 20 requests in a row, and not 80, on the same one recovery path.
 - [zones-on-separate-machines](zones-on-separate-machines.md): lost zones at 600,000 events/s, an outage of the store, and the top rate.
 - [restarts-at-400-gb](restarts-at-400-gb.md): restores that list no parts, filters kept as built, the first finished resize, and 128 nodes.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.

@@ -39,7 +39,8 @@ Steps:
   pause-store       freezes the store
   flood             adds a second producer, whose own waits are not counted
   resize            goes from three shards to four
-  deploy            restarts each node in turn, and activates the application's next version
+  activate          activates the application's next version
+  deploy            restarts each node in turn, and then does that
 TEXT
 }
 
@@ -66,10 +67,10 @@ while (($#)) && [[ $1 != -- ]]; do
 done
 read -ra steps <<<"$faults"
 for step in "${steps[@]}"; do
-  [[ $step == @(@(cut|power|wipe|kill|flap|lossy|slow-node|slow-log)-[abc]|part-@(ab|ac|bc)|pause-store|flood|resize|deploy) ]] ||
+  [[ $step == @(@(cut|power|wipe|kill|flap|lossy|slow-node|slow-log)-[abc]|part-@(ab|ac|bc)|pause-store|flood|resize|activate|deploy) ]] ||
     { echo "$step is no step; see --help" >&2 && exit 2; }
 done
-versions=$((1 + $(grep -cx deploy < <(printf '%s\n' "${steps[@]}") || true)))
+versions=$((1 + $(grep -cxE 'activate|deploy' < <(printf '%s\n' "${steps[@]}") || true)))
 # The six nodes share half of the memory.
 [[ ${tuning[*]} == *memory_mib* ]] || tuning+=(--tune "memory_mib=$(awk '/^MemTotal/ { print int($2 / 1024 / 12) }' /proc/meminfo)")
 
@@ -142,6 +143,8 @@ flood() {
     >>"$work/logs/flood.log" 2>&1
 }
 
+activate() { on_each "a b c ${outsiders[*]}" activate "$1"; }
+
 deploy() {
   local file zone pid
   for file in "$work"/logs/[abc]/node-*.pid; do
@@ -150,7 +153,7 @@ deploy() {
     while [[ $(cat "/proc/$pid"/task/*/stat 2>/dev/null) =~ \)\ [^Z] ]]; do sleep 0.05; done
     on "$zone" up
   done
-  on_each "a b c ${outsiders[*]}" activate "$1"
+  activate "$1"
 }
 
 begin() {
@@ -166,9 +169,9 @@ begin() {
       ;;
     flood) flood & ;;
     resize) on_each "a b c ${outsiders[*]}" resize 4 & ;;
-    deploy)
+    activate | deploy)
       version=$((version + 1))
-      deploy "$version" &
+      "$1" "$version" &
       ;;
     *)
       [[ $1 == kill-* ]] || cut "$zone"
@@ -184,7 +187,7 @@ end() {
   case $1 in
     pause-store) kill -CONT "$(<"$work/logs/${outsiders[0]}/s3.pid")" ;;
     lossy-* | part-*) heal "${zone:0:1}" ;;
-    flap-* | slow-* | flood | resize | deploy) wait $! ;;
+    flap-* | slow-* | flood | resize | activate | deploy) wait $! ;;
     *)
       [[ $1 != wipe-* ]] || rm -rf "${work:?}/$zone"/{node,log}-?
       [[ $1 == kill-* ]] || heal "$zone"

@@ -39,9 +39,10 @@ impl CheckpointStore {
 
     /// The histories of the ledger's own topics.
     pub async fn histories(&self) -> Result<Histories> {
-        let reruns: Vec<Rerun> = self.find_list(RERUNS).await?;
+        let (reruns, losses): (Vec<Rerun>, _) =
+            self.in_turn_unless_in_haste(self.find_list(RERUNS), self.log_losses()).await?;
         // A loss that an earlier release accepted has no rerun.
-        let losses = self.log_losses().await?.accepted as u32;
+        let losses = losses.accepted as u32;
         Ok(Histories {
             current: reruns.iter().map(|rerun| rerun.name).fold(losses, u32::max),
             reruns,

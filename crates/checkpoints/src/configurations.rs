@@ -11,6 +11,7 @@
 //! configuration has at most one approved successor, and that was proposed with this configuration
 //! in view.
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::TableId;
 use ledgerline_config::identity::Identity;
@@ -253,11 +254,9 @@ impl CheckpointStore {
         let number = proposal.configuration();
         let Proposal { identity, tables, expiring, starts, replacements, indexes, .. } = proposal;
         let (mut checkpoint, mut indexed) = (last.checkpoint, last.indexed);
-        for table in (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId) {
-            if !indexes.contains(&table) {
-                self.write_empty_base(table, checkpoint.epoch).await?;
-            }
-        }
+        let added = (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId);
+        let empty = added.filter(|table| !indexes.contains(table));
+        try_join_all(empty.map(|table| self.write_empty_base(table, checkpoint.epoch))).await?;
         indexed.extend(indexes.iter().map(|&table| (table, checkpoint.epoch)));
         checkpoint.deal_lanes(&last.layout, &identity.layout, number);
         checkpoint.add_sources(&identity.layout, starts);

@@ -13,9 +13,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{maybe_done, poll_immediate, try_join};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::{Listed, Objects};
@@ -63,11 +64,21 @@ impl Objects {
 
     /// A whole object, or `None` if there is none.
     pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        if let Some(object) = self.recent.recall(path).await {
+            return Ok(Some(object));
+        }
+        let copy_path = copy_of(path);
+        let mut copy = pin!(maybe_done(self.get_one(&copy_path)));
+        if self.copies != Copies::Ignored && self.recent.is_in_haste() {
+            // This sends the request. If neither is there, no write had ended when the first was read.
+            _ = poll_immediate(copy.as_mut()).await;
+        }
         let original = self.get_one(path).await?;
         if self.copies == Copies::Ignored || original.as_deref().is_some_and(document::is_whole) {
-            return Ok(original);
+            return Ok(original.inspect(|object| self.recent.remember(path, object)));
         }
-        let copy = self.get_one(&copy_of(path)).await?;
+        copy.as_mut().await;
+        let copy = copy.take_output().expect("it is done")?;
         let Some(copy) = copy.filter(|copy| stands_in(copy, original.as_ref())) else {
             return Ok(original);
         };
@@ -115,6 +126,11 @@ impl Objects {
         {
             return self.settle(folder_of(path)).await.map(|()| found);
         }
+        self.create_missing(path, bytes).await
+    }
+
+    /// As [`Self::create`], for a caller that has just found neither the object nor its copy.
+    pub async fn create_missing(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
         let first = self.create_one(&copy_of(path), bytes).await?;
         let stored = self.note_original(path, self.create_one(path, first.clone()).await)?;
         if stored == first {

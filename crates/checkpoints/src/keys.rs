@@ -19,6 +19,7 @@ use super::uploads::Uploads;
 use super::{CheckpointStore, PARTS, Result, document};
 
 const FILE_BYTES: usize = 4 << 20;
+/// If they are full. More of smaller ones are read at once.
 const FILES_AT_ONCE: usize = 4;
 
 /// A part's document, unless that is lost, and its name.
@@ -79,7 +80,10 @@ impl CheckpointStore {
                 bytes => Result::Ok((epoch, file, Some(bytes?))),
             }
         };
-        let mut contents = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
+        let largest_bytes = files.iter().map(|(_, file)| file.range.end).max().unwrap_or(0).max(1);
+        let fitting = ((FILES_AT_ONCE * FILE_BYTES) as u64 / largest_bytes) as usize;
+        let at_once = fitting.clamp(FILES_AT_ONCE, REQUESTS_AT_ONCE);
+        let mut contents = stream::iter(files).map(read).buffered(at_once);
         while let Some((epoch, file, bytes)) = contents.try_next().await? {
             let Some(bytes) = bytes else { continue };
             let (objects, spares) = (self.objects.clone(), self.spares.clone());

@@ -84,6 +84,7 @@ mod garbage;
 mod genesis;
 mod grid;
 mod handovers;
+mod haste;
 mod indexes;
 mod joining;
 mod keys;
@@ -158,6 +159,7 @@ pub use self::evidence::Evidence;
 pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
+pub use self::haste::Haste;
 pub use self::indexes::{IndexBase, Indexer, Indexing};
 use self::layer::LayerName;
 pub use self::layer::LayerWriter;
@@ -248,6 +250,7 @@ impl CheckpointStore {
     pub fn for_another_node(&self) -> Self {
         let mut objects = self.objects.clone();
         objects.outbox = Default::default();
+        objects.recent = Default::default();
         Self::of(objects)
     }
 
@@ -291,8 +294,9 @@ impl CheckpointStore {
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
-        self.check_no_halt_marker().await?;
-        self.check_not_disputed().await
+        let checks =
+            self.in_turn_unless_in_haste(self.check_no_halt_marker(), self.check_not_disputed());
+        checks.await.map(drop)
     }
 
     /// The cheaper half of [`Self::check_not_halted`]. It misses a halt that has been lifted since,

@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::copies::{Copies, copy_of};
+use super::haste::Recent;
 use super::location::{self, Location};
 use super::outbox::{Outbox, Parcel};
 use super::patience::Patience;
@@ -137,6 +138,7 @@ pub(super) struct Objects {
     pub half_written: Arc<parking_lot::Mutex<BTreeSet<String>>>,
     /// The objects for which a read has used the copy and put nothing back, until they are written.
     pub lone_copies: Arc<parking_lot::Mutex<BTreeSet<String>>>,
+    pub recent: Recent,
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
@@ -167,6 +169,7 @@ impl Objects {
             copies: Copies::default(),
             half_written: Arc::default(),
             lone_copies: Arc::default(),
+            recent: Recent::default(),
             outbox,
             parcel,
             underlay,
@@ -221,6 +224,12 @@ impl Objects {
             let read = spawn_blocking(move || parcel.read_range(&file, range)).await;
             return read.map_err(|error| self.unavailable("read", path, error));
         }
+        if let Some(object) = self.recent.recall(path).await
+            && range.start <= range.end
+            && range.end <= object.len() as u64
+        {
+            return Ok(object.slice(range.start as usize..range.end as usize));
+        }
         let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
         let holder = self.holder(path);
         let get =
@@ -257,8 +266,12 @@ impl Objects {
 
     /// As [`Self::put`], without regard to any copy.
     pub async fn put_one(&self, path: &str, bytes: Bytes) -> Result<()> {
-        let put = self.request(path, |store, at| async move { store.put(&at, bytes.into()).await });
-        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
+        self.recent.forget(path);
+        let payload = bytes.clone().into();
+        let put = self.request(path, |store, at| async move { store.put(&at, payload).await });
+        put.await.map_err(|error| self.unavailable("write", path, error))?;
+        self.recent.remember(path, &bytes);
+        Ok(())
     }
 
     /// As [`Self::put_one`], taking turns with other large files.
@@ -281,14 +294,15 @@ impl Objects {
         let put = self.request(path, |store, path| async move {
             store.put_opts(&path, payload, PutMode::Create.into()).await
         });
-        match put.await {
+        let stored = match put.await {
             Ok(_) => Ok(bytes),
             Err(error @ object_store::Error::AlreadyExists { .. }) => {
                 self.settle(path.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
                 self.get_one(path).await?.ok_or_else(|| self.unavailable("write", path, error))
             }
             Err(error) => Err(self.unavailable("write", path, error)),
-        }
+        };
+        stored.inspect(|stored| self.recent.remember(path, stored))
     }
 
     /// As [`Self::list`], without regard to any copies.
@@ -396,6 +410,7 @@ impl Objects {
     /// As [`Self::delete`], without regard to any copies.
     pub async fn delete_each(&self, paths: Vec<String>) -> Result<()> {
         let deletions = stream::iter(paths).map(|path| async move {
+            self.recent.forget(&path);
             if let Some(file) = self.in_a_folder(&path) {
                 let deleted = spawn_blocking(move || folder::delete(&file)).await;
                 return deleted.map_err(|error| self.unavailable("delete", &path, error));

@@ -246,6 +246,7 @@ impl CheckpointStore {
             _ if is_complete => return Ok(true),
             found => {
                 self.save_marks().await?;
+                let ends_configuration = part.ends_configuration;
                 let ahead = part.on_disk.as_ref().map(|it| &it.catalogs[..]);
                 let topics = part
                     .topics
@@ -261,11 +262,16 @@ impl CheckpointStore {
                 let (record, topics) = try_join(record, topics).await?;
                 summary = record.summary.clone();
                 let own = document::encode(&PartRecord { topics, ..record });
-                if let Err(error) = found {
-                    tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
-                    self.objects.put(&path, own.clone()).await?;
-                }
-                self.objects.decode(&path, &self.objects.create(&path, own).await?)?
+                let stored = match found {
+                    Err(error) => {
+                        tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
+                        self.objects.put(&path, own.clone()).await?;
+                        self.objects.create(&path, own).await?
+                    }
+                    Ok(_) if ends_configuration => self.objects.create_missing(&path, own).await?,
+                    Ok(_) => self.objects.create(&path, own).await?,
+                };
+                self.objects.decode(&path, &stored)?
             }
         };
         if first.summary.row_sum.is_none() {
@@ -295,9 +301,12 @@ impl CheckpointStore {
         // Events wait for a configuration's last checkpoint, so that waits for no listing, and for
         // no claim to lapse.
         let paths = part_paths(&previous, part.epoch);
-        if !self.has_likely_late(&paths, own).await?
-            || !(part.ends_configuration || self.has_all(&paths).await?)
-        {
+        let may_have_all = match part.ends_configuration {
+            true if previous.layout.shards <= MOST_SHARDS_UNCLAIMED => true,
+            true => self.has_likely_late(&paths, own).await?,
+            false => self.has_likely_late(&paths, own).await? && self.has_all(&paths).await?,
+        };
+        if !may_have_all {
             return Ok(false);
         }
         let claims = previous.layout.shards > MOST_SHARDS_UNCLAIMED && !part.ends_configuration;

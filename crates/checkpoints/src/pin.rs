@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use ledgerline_protocol::Epoch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -18,17 +19,24 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(super) struct Pin {
     release_on_drop: DropGuard,
-    keeper: JoinHandle<()>,
+    /// `None` in haste, when nothing waits for the pin to be written or deleted.
+    keeper: Option<JoinHandle<()>>,
 }
 
 impl Pin {
     pub async fn new(objects: &Objects, epoch: Epoch) -> Self {
         let path = format!("{PINS}/{:020}.{:016x}", epoch.0, rand::random::<u64>());
-        write(objects, &path).await;
+        let is_in_haste = objects.recent.is_in_haste();
+        if !is_in_haste {
+            write(objects, &path).await;
+        }
         let released = CancellationToken::new();
         let release_on_drop = released.clone().drop_guard();
         let objects = objects.clone();
         let keeper = detach(async move {
+            if is_in_haste {
+                write(&objects, &path).await;
+            }
             while tokio::time::timeout(RENEWAL_INTERVAL, released.cancelled()).await.is_err() {
                 write(&objects, &path).await;
             }
@@ -36,13 +44,13 @@ impl Pin {
                 tracing::debug!(%error, "a pin is left to lapse");
             }
         });
-        Self { release_on_drop, keeper }
+        Self { release_on_drop, keeper: (!is_in_haste).then_some(keeper) }
     }
 
     /// Like dropping it, but waits for the checkpoint store.
     pub async fn release(self) {
         drop(self.release_on_drop);
-        let _ = self.keeper.await;
+        OptionFuture::from(self.keeper).await;
     }
 
     /// `None` for an object that is no pin.

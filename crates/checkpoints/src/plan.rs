@@ -160,8 +160,9 @@ impl CheckpointStore {
     /// The merged layers, and those of the [expected parts](Manifest::expected_parts) of `slots`
     /// that a plan could use.
     async fn expected_layers(&self, slots: &Range<u16>, to: &Manifest) -> Result<Vec<LayerName>> {
-        let mut all = self.objects.catalog_with(Vec::new(), &(0..SLOTS)).await?.layers;
-        let oldest_kept = self.checkpoints().await?.first().copied().unwrap_or(to.epoch());
+        let catalog = self.objects.catalog_with(Vec::new(), &(0..SLOTS));
+        let (catalog, kept) = self.in_turn_unless_in_haste(catalog, self.checkpoints()).await?;
+        let (mut all, oldest_kept) = (catalog.layers, kept.first().copied().unwrap_or(to.epoch()));
         let is_unmerged = |name: &LayerName| {
             let mut tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
             tables.any(|table| !name.is_superseded(table, &all, oldest_kept.min(to.epoch())))
@@ -189,14 +190,19 @@ impl CheckpointStore {
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
         assert!(tables.clone().all(|it| from(it) <= Some(epoch)), "a plan cannot go back in time");
         // A reader that catches up may use deltas that longer layers hold too, while they are kept.
-        let oldest_kept = match tables.clone().any(|table| from(table).is_some()) {
-            true => self.checkpoints().await?.first().copied().unwrap_or(epoch),
-            false => epoch,
+        let horizon_at =
+            |kept: Epoch, table| from(table).map_or(epoch, |from| kept.clamp(from, epoch));
+        let pin = async {
+            let oldest_kept = match tables.clone().any(|table| from(table).is_some()) {
+                true => self.checkpoints().await?.first().copied().unwrap_or(epoch),
+                false => epoch,
+            };
+            let horizons = tables.clone().map(|table| horizon_at(oldest_kept, table));
+            Ok((oldest_kept, Pin::new(&self.objects, horizons.fold(epoch, Epoch::min)).await))
         };
-        let horizon = |table| from(table).map_or(epoch, |from| oldest_kept.clamp(from, epoch));
-        let pin =
-            Pin::new(&self.objects, tables.clone().map(horizon).fold(epoch, Epoch::min)).await;
-        let all = around(&slots, layers.await?);
+        let ((oldest_kept, pin), layers) = self.in_turn_unless_in_haste(pin, layers).await?;
+        let horizon = |table| horizon_at(oldest_kept, table);
+        let all = around(&slots, layers);
         // An index that was built again owes nothing to its earlier layers.
         let precedes_index = |name: &LayerName, table| {
             let begins = name.from.unwrap_or(name.to);

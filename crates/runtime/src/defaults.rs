@@ -18,9 +18,9 @@ use crate::stored_rows::{Scope, search};
 /// Records the defaults of a version that has yet to run, in place of any earlier build's.
 pub async fn record(store: &CheckpointStore, version: &Arc<Application>) -> Result<()> {
     let mut defaults = Defaults::new();
-    add_missing_tables(store, version, &mut defaults).await?;
+    let empty = add_missing_tables(store, version, &mut defaults).await?;
     // The running version may still write an empty table's first rows.
-    defaults.retain(|_, row| row.is_some());
+    defaults.retain(|table, _| !empty.contains(&table.as_str()));
     patiently(|| store.note_defaults(version, &defaults)).await
 }
 
@@ -41,7 +41,7 @@ pub(crate) async fn adopt(store: &CheckpointStore, version: &Arc<Application>) -
         Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
             tracing::warn!("the columns' defaults are recorded at a later start: {error:#}");
         }
-        added => added?,
+        added => drop(added?),
     }
     if defaults != recorded {
         patiently(|| store.note_defaults(version, &defaults)).await?;
@@ -49,11 +49,13 @@ pub(crate) async fn adopt(store: &CheckpointStore, version: &Arc<Application>) -
     Ok(())
 }
 
+/// Returns those of them that have no rows.
 async fn add_missing_tables(
     store: &CheckpointStore,
     version: &Arc<Application>,
     defaults: &mut Defaults,
-) -> Result<()> {
+) -> Result<Vec<&'static str>> {
+    let mut empty = Vec::new();
     for table in version.tables().iter().filter(|table| table.may_have_defaults()) {
         if !defaults.contains_key(table.name()) {
             let cut = |table: &TableSchema, key: &[u8], row: &[u8]| {
@@ -66,10 +68,11 @@ async fn add_missing_tables(
             };
             let found = search_table(store, (version, table.id()), cut).await?;
             let has_defaults = |row: &CutRow| row.readings.iter().any(Option::is_some);
+            empty.extend(found.is_none().then(|| table.name()));
             defaults.insert(table.name().into(), found.filter(has_defaults));
         }
     }
-    Ok(())
+    Ok(empty)
 }
 
 /// Forgets the defaults that this build has changed, or fails if a stored row relies on one. Events

@@ -28,6 +28,7 @@ mod spill;
 mod state_stores;
 pub mod status;
 pub mod stored_rows;
+mod switch;
 pub mod topics;
 mod uptime;
 

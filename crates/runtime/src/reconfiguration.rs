@@ -15,8 +15,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{OptionFuture, try_join_all};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Proposal, Verdict, patiently};
-use ledgerline_config::Config;
 use ledgerline_config::identity::{Identity, Member};
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Input;
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::{Build, Epoch, NodeId};
@@ -29,6 +29,7 @@ use crate::checkpoint;
 use crate::gateway::Gateway;
 use crate::state_stores::StateStores;
 use crate::status::{Preparation, Stage};
+use crate::switch::{Switch, check_placements_ahead};
 
 /// The commands that reconfigure a ledger prompt its nodes to look. This is for those that they
 /// miss.
@@ -36,9 +37,13 @@ const IDLE_POLL: Duration = Duration::from_secs(10);
 /// These looks also tell `status` whether this node reaches the store, so they never rest for long.
 const LONGEST_CALM: Duration = Duration::from_secs(15);
 const OPEN_POLL: Duration = Duration::from_millis(500);
-/// Events wait while the switch goes unnoticed, so it is looked for often, for a while.
+/// Events wait while the switch goes unnoticed, so it is looked for often, for a while. Replicas also hear of
+/// it from their peers, and a node that stands by does not.
 const SWITCH_POLL: Duration = Duration::from_millis(40);
+const STANDBY_SWITCH_POLL: Duration = Duration::from_millis(4);
 const USUAL_SWITCH: Duration = Duration::from_secs(10);
+/// A read that misses the last epoch waits to be sent again, so those under way get this long to reach a lane.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A newcomer listens only once it has seen the proposal, so a probe is repeated for this long.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
@@ -64,7 +69,8 @@ pub(crate) async fn check_successor_exists(own: &Identity, store: &CheckpointSto
 
 /// One node's watch over one configuration.
 pub(crate) struct Watch<'a> {
-    pub name: &'a str,
+    pub own: &'a NodeConfig,
+    pub switch: &'a Switch,
     pub config: &'a Config,
     /// The newest version in this binary.
     pub application: &'a Arc<Application>,
@@ -121,7 +127,7 @@ impl Watch<'_> {
     async fn was_proposed(&self) -> bool {
         let all = self.ask(|| self.checkpoint_store.all_identities()).await;
         all.iter().map(|identity| &identity.configuration).any(|it| {
-            it.number > self.identity.configuration.number && it.id_of(self.name).is_some()
+            it.number > self.identity.configuration.number && it.id_of(&self.own.name).is_some()
         })
     }
 
@@ -140,8 +146,11 @@ impl Watch<'_> {
         let ended = async {
             let mut completions = self.gateway.completions();
             while !self.has_ended(&newest).await {
-                let is_late = approved_at.elapsed() > USUAL_SWITCH;
-                let poll = if is_late { OPEN_POLL } else { SWITCH_POLL };
+                let poll = match self.inputs {
+                    _ if approved_at.elapsed() > USUAL_SWITCH => OPEN_POLL,
+                    Some(_) => SWITCH_POLL,
+                    None => STANDBY_SWITCH_POLL,
+                };
                 _ = timeout(poll, completions.changed()).await;
             }
         };
@@ -159,28 +168,55 @@ impl Watch<'_> {
         // If this fails, the next call looks again.
         let Ok(manifest) = self.checkpoint_store.manifest(epoch).await else { return false };
         newest.send_replace(epoch);
+        self.switch.note_end(epoch);
         manifest.configuration != self.identity.configuration.number
     }
 
-    /// New requests wait for the next replica, and those under way are seen through first. Otherwise
-    /// an event could be left in a queue, or its reply go to a node that has left.
+    /// New requests wait for the next replica, which is also given those under way. A node that leaves
+    /// sees its own through first, as no replica could answer them afterwards.
     async fn end_configuration(&self, next: &Identity) -> Infallible {
-        let Some(inputs) = &self.inputs else { return pending().await };
+        let Watch { switch, checkpoint_store, gateway, .. } = self;
+        switch.hasten(checkpoint_store, self.config);
+        let Some(inputs) = &self.inputs else {
+            return switch.keep_reading_ahead(next, checkpoint_store).await;
+        };
         tracing::info!("configuration {} is approved; ending this one", next.configuration.number);
-        self.gateway.note_successor(next);
-        let mut members = self.identity.configuration.members.iter();
+        gateway.note_successor(next);
+        tokio::select! {
+            () = self.shorten_last_delta(next, inputs) => {}
+            never = switch.keep_reading_ahead(next, checkpoint_store) => match never {},
+        }
+        let leaves = |name: &str| next.configuration.member(name).is_none();
         let some_leave =
-            members.any(|member| next.configuration.id_of(&member.name) != Some(member.id));
-        tokio::join!(self.gateway.drain(), sleep(NOTICE * u32::from(some_leave)));
+            self.identity.configuration.members.iter().any(|member| leaves(&member.name));
+        let notice = sleep(NOTICE * u32::from(some_leave));
+        if next.configuration.has_ended || leaves(&self.own.name) {
+            tokio::join!(gateway.drain(), notice);
+        } else {
+            notice.await;
+            _ = timeout(DRAIN_PATIENCE, gateway.drain()).await;
+        }
         loop {
             inputs.send(Input::EndConfiguration);
             sleep(END_CONFIGURATION_INTERVAL).await;
         }
     }
 
+    /// Events wait while the last checkpoint is saved and restored, and also for any that is under way before
+    /// it. So it begins just as another is complete, and holds only the events that ran during that one.
+    async fn shorten_last_delta(&self, next: &Identity, inputs: &Inputs) {
+        let mut completions = self.gateway.completions();
+        // Every node asks for the same one.
+        let wanted = completions.borrow().next();
+        while !next.configuration.has_ended && *completions.borrow_and_update() < wanted {
+            inputs.send(Input::WantCheckpoint(wanted));
+            _ = timeout(END_CONFIGURATION_INTERVAL, completions.changed()).await;
+        }
+    }
+
     async fn prepare(&self, next: &Identity, mut newest: watch::Receiver<Epoch>) -> Infallible {
         self.discard_other_stores(Some(next)).await;
-        let Some(id) = next.configuration.id_of(self.name) else { return pending().await };
+        let Some(id) = next.configuration.id_of(&self.own.name) else { return pending().await };
         let mut answering = None;
         while self.inputs.is_none() && answering.is_none() {
             match mesh::answer_probes(&next.configure(self.config), next, id) {
@@ -215,10 +251,17 @@ impl Watch<'_> {
         if let Some(kafka) = &self.config.kafka {
             ledgerline_kafka_connector::check(kafka, application, next).await?;
         }
-        if self.identity.slots_of(self.name) == next.slots_of(self.name) {
+        if self.inputs.is_none() {
+            self.switch.enroll((self.own, next), self.checkpoint_store, self.config).await;
+        }
+        if self.identity.slots_of(&self.own.name) == next.slots_of(&self.own.name) {
             self.until_linked(next, id).await;
-            self.note(next, Stage::Ready(None)).await;
-            return Ok(());
+            loop {
+                newest.mark_unchanged();
+                self.try_next_version(next).await;
+                self.note(next, Stage::Ready(None)).await;
+                newest.changed().await?;
+            }
         }
         let followed = self.follow_checkpoints(next, id, newest).await;
         if followed.is_err() {
@@ -226,6 +269,16 @@ impl Watch<'_> {
             self.discard_other_stores(None).await;
         }
         followed
+    }
+
+    async fn try_next_version(&self, next: &Identity) {
+        let runs = self.identity.configuration.version;
+        if next.configuration.version != runs
+            && let Err(error) =
+                check_placements_ahead((self.application, runs), self.checkpoint_store).await
+        {
+            tracing::debug!("the stored keys are tried at the switch: {error:#}");
+        }
     }
 
     /// It comes after the loading of tables, which need not wait for a peer that starts late.
@@ -249,7 +302,7 @@ impl Watch<'_> {
         let mut peers = Vec::from_iter(next.configuration.members.iter().zip(&config.nodes));
         peers.retain(|(peer, _)| {
             peer.id != own
-                && (peer.id.shard != own.shard || is_new(self.name) || is_new(&peer.name))
+                && (peer.id.shard != own.shard || is_new(&self.own.name) || is_new(&peer.name))
         });
         let probes = peers.into_iter().map(|(Member { id, name, mesh, .. }, listed)| async move {
             let began = Instant::now();
@@ -336,7 +389,7 @@ impl Watch<'_> {
         self.state_stores
             .keep_only(
                 configurations
-                    .filter_map(|configuration| configuration.slots_of(self.name))
+                    .filter_map(|configuration| configuration.slots_of(&self.own.name))
                     .collect(),
             )
             .await;

@@ -46,19 +46,38 @@ impl SettingsWatch<'_> {
         Ok(record)
     }
 
+    /// The record for a replica that events wait for. The node shows its file only once that runs.
+    pub async fn at_a_switch(
+        &self,
+        at_hand: Option<SettingsRecord>,
+    ) -> anyhow::Result<SettingsRecord> {
+        let found = match at_hand {
+            Some(record) => Some(record),
+            None => patiently(|| self.store.settings()).await?,
+        };
+        match found.filter(|record| !record.is_provisional) {
+            Some(record) => {
+                self.report(&record);
+                Ok(record)
+            }
+            None => self.join().await,
+        }
+    }
+
     /// Returns once a replica that was started by this record must be started again.
-    pub async fn until_outdated(&self, started_by: &SettingsRecord) {
+    pub async fn until_outdated(&self, started_by: &SettingsRecord, mut has_joined: bool) {
         let mut poller = self.store.poller();
+        let mut wait = if has_joined { POLL } else { Duration::ZERO };
         loop {
-            poller.next(POLL).await;
+            poller.next(std::mem::replace(&mut wait, POLL)).await;
             let look = async {
                 match self.store.settings().await? {
-                    Some(record) if !record.is_provisional => Ok(record),
-                    // The record was lost, and needs every node's file again.
+                    Some(record) if has_joined && !record.is_provisional => Ok(record),
+                    // A record that was lost needs every node's file again.
                     _ => self.look().await,
                 }
             };
-            match look.await {
+            match look.await.inspect(|_| has_joined = true) {
                 Ok(record) if held_by_replica(&record) != held_by_replica(started_by) => {
                     return tracing::info!("the ledger's settings have changed");
                 }

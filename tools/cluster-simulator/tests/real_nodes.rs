@@ -144,7 +144,14 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
     expect_paths(&text, &["idle ledgers measured"], 3);
 }
 
-/// The seeds that are left out have a lossy zone, a resize or an activation, which are known issues.
+#[test]
+fn no_event_waits_half_a_second_in_a_resize_or_an_activation() {
+    for seeds in ["13..15", "28..30", "43..45"] {
+        expect_paths(&simulate(&[seeds, "--waits"]), &["loads timed"], 2);
+    }
+}
+
+/// Of the seeds that are left out, 9 and 24 have a lossy zone, which is a known issue.
 #[test]
 fn no_event_waits_half_a_second_while_a_zone_link_or_process_is_dead_slow_or_cut_off() {
     for (seeds, loads) in [("0..9", 9), ("10..13", 3), ("15..24", 9), ("25..28", 3)] {

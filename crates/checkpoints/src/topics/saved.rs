@@ -70,7 +70,7 @@ impl Manifest {
         layout.knows(partition) && layout.sequencer_of(layout.lane_of(partition)) == shard
     }
 
-    fn topic_files_of(&self, shard: ShardId) -> impl Iterator<Item = &TopicsFile> {
+    pub(crate) fn topic_files_of(&self, shard: ShardId) -> impl Iterator<Item = &TopicsFile> {
         let is_needed =
             move |it: &&TopicsFile| it.partitions.iter().any(|&it| self.holds(shard, it));
         self.topics.iter().filter(is_needed)

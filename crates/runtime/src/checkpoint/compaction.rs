@@ -122,6 +122,10 @@ pub(super) async fn merge(
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
     while turns.next(|| checkpoint_store.wants_bases()).await.is_ok() {
+        // Its many requests would come before those that events wait for.
+        if checkpoint_store.is_in_haste() {
+            continue;
+        }
         let Some(newest) = unless_passing(checkpoint_store.newest_manifest().await)? else {
             continue;
         };

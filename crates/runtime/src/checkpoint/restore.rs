@@ -27,6 +27,8 @@ const LOST_KEYS: &str = "the checkpoint store has lost some idempotency keys. So
 /// If a round of restoring took this long, the ledger may be several checkpoints further on.
 /// Restoring again is then far cheaper than replaying the order log.
 const LONG_ROUND: Duration = Duration::from_secs(5);
+/// After a round that is this short, a node in haste does not look for a newer checkpoint.
+const SHORT_ROUND: Duration = Duration::from_secs(1);
 /// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
 /// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
@@ -55,13 +57,14 @@ pub async fn restore(
 }
 
 /// As [`restore`], for slots that this node is to have next. It yields to the events that the node
-/// runs meanwhile.
+/// runs meanwhile, until the switch is near.
 pub(crate) async fn preload(
     state_store: &Arc<StateStore>,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
 ) -> anyhow::Result<Option<Checkpoint>> {
-    restore_in_rounds(state_store, checkpoint_store, configuration, Priority::Low).await
+    let priority = if checkpoint_store.is_in_haste() { Priority::Usual } else { Priority::Low };
+    restore_in_rounds(state_store, checkpoint_store, configuration, priority).await
 }
 
 /// Of the threads that load rows. With a low one on busy cores, they fall behind the checkpoints.
@@ -135,6 +138,9 @@ pub async fn restore_with_keys(
         };
         let keys = persist(KEYS_STEP, read).await;
         let mut keys = keys.map_err(Failure::into_cause).context(NO_KEYS)?;
+        if keys.is_complete() && checkpoint_store.is_in_haste() && start.elapsed() < SHORT_ROUND {
+            return Ok(Some((checkpoint, keys)));
+        }
         let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await;
         let (kept, round) = (kept.map_err(Failure::into_cause).context(NO_KEYS)?, start.elapsed());
         if !keys.is_complete() && kept.contains(&checkpoint.epoch) {
@@ -191,10 +197,13 @@ async fn reach_newest(
     configuration: u32,
     priority: Priority,
 ) -> Result<Option<Manifest>, Failure> {
-    persist(STEP, || checkpoint_store.check_not_halted()).await?;
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
-        let mut newest = persist(STEP, || checkpoint_store.newest_manifest()).await?;
+        let look = || {
+            let is_running = checkpoint_store.check_not_halted();
+            checkpoint_store.in_turn_unless_in_haste(is_running, checkpoint_store.newest_manifest())
+        };
+        let ((), mut newest) = persist(STEP, look).await?;
         if writer.store().epoch() > Some(newest.epoch()) {
             newest = persist(STEP, || checkpoint_store.mend_manifests()).await?;
         }

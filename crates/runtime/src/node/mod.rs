@@ -26,7 +26,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::BoxFuture;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Stop;
@@ -38,7 +38,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::prepare::Occasion;
+use self::prepare::{Occasion, Outset};
 use crate::backup::FenceWatch;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
@@ -48,6 +48,7 @@ use crate::reconfiguration::{Watch, check_successor_exists};
 use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
+use crate::switch::{Groundwork, Switch};
 use crate::{MemoryGauge, checkpoint};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
@@ -81,6 +82,7 @@ pub struct Node {
     had_caught_up: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
     has_had_feeds: AtomicBool,
+    switch: Switch,
 }
 
 /// What outlasts a state sync.
@@ -117,6 +119,7 @@ impl Node {
             has_asked_for_rebuild: AtomicBool::new(false),
             had_caught_up: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
+            switch: Switch::default(),
         })
     }
 
@@ -291,8 +294,10 @@ impl Node {
         let mut before: Option<(u32, Option<NodeId>)> = None;
         let mut is_mending = false;
         loop {
-            let find = patiently(|| ledger.checkpoint_store.identity_to_run());
-            let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
+            let groundwork = self.switch.take();
+            let find = self.find_configuration(ledger, &groundwork, before.map(|(last, _)| last));
+            let Some((identity, newest)) = stopping.run_until_cancelled(find).await.transpose()?
+            else {
                 return Ok(());
             };
             if !self.only_replays {
@@ -317,7 +322,8 @@ impl Node {
                         }
                         Some(_) => Occasion::StateSync,
                     };
-                    let outcome = self.take_part(ledger, &identity, id, occasion, stopping).await;
+                    let outset = Outset { occasion, newest, groundwork };
+                    let outcome = self.take_part(ledger, &identity, id, outset, stopping).await;
                     is_mending = self.mend(ledger, outcome, is_mending).await?;
                 }
                 None if before.is_some_and(|(_, id)| id.is_some()) => {
@@ -327,9 +333,33 @@ impl Node {
                     );
                     return Ok(());
                 }
-                None => _ = stopping.run_until_cancelled(self.stand_by(ledger, &identity)).await,
+                None => {
+                    drop(groundwork);
+                    stopping.run_until_cancelled(self.stand_by(ledger, &identity)).await;
+                }
             }
         }
+    }
+
+    /// The configuration to run, and its newest checkpoint. A node that has just seen the `last` one end
+    /// need not search the store.
+    async fn find_configuration(
+        &self,
+        Ledger { checkpoint_store: store, .. }: &Ledger,
+        groundwork: &Groundwork,
+        last: Option<u32>,
+    ) -> Result<(Identity, Manifest)> {
+        let seen = groundwork.ended_at.max(*self.gateway.completions().borrow());
+        let first = match groundwork.haste {
+            Some(_) => store.manifest(seen).await.ok(),
+            None => None,
+        };
+        let newest = match first.filter(|first| Some(first.configuration) > last) {
+            Some(first) => first,
+            // No replica can run in a configuration whose successor has batches in the order log.
+            None => patiently(|| store.mend_manifests()).await?,
+        };
+        Ok((patiently(|| store.identity_in(newest.configuration)).await?, newest))
     }
 
     /// Closes a state store that has jammed, or a cluster's that is corrupt, so that the next
@@ -399,9 +429,10 @@ impl Node {
         ledger: &Ledger,
         identity: &Identity,
         id: NodeId,
-        occasion: Occasion,
+        outset: Outset,
         stopping: &CancellationToken,
     ) -> Result<()> {
+        let has_joined = !outset.occasion.is_switch();
         let settings = SettingsWatch {
             name: &self.own.name,
             file: self.config.ledger_settings(),
@@ -409,7 +440,7 @@ impl Node {
             store: &ledger.checkpoint_store,
             gateway: &self.gateway,
         };
-        let start = self.prepare_replica(ledger, (identity, id), occasion, &settings);
+        let start = self.prepare_replica(ledger, (identity, id), outset, &settings);
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());
@@ -420,7 +451,7 @@ impl Node {
                 // A backup's log says by itself where a configuration ends.
                 () = watch.until_configuration_ends(), if self.replay.backup.is_none() => {}
                 () = self.gateway.quarantine.until_outdated(&sentry) => {}
-                () = settings.until_outdated(&record), if !self.only_replays => {
+                () = settings.until_outdated(&record, has_joined), if !self.only_replays => {
                     let _ = timeout(SHUTDOWN_STEP, self.gateway.drain()).await;
                 }
             }
@@ -482,9 +513,10 @@ impl Node {
         identity: &'a Identity,
         inputs: Option<Inputs>,
     ) -> Watch<'a> {
-        let Node { application, config, gateway, own, .. } = self;
+        let Node { application, config, gateway, own, switch, .. } = self;
         Watch {
-            name: &own.name,
+            own,
+            switch,
             config,
             application,
             identity,

@@ -1,19 +1,25 @@
-//! What comes before a replica: checking that this build may run, and restoring the tables.
+//! What comes before a replica: checking that this build may run, restoring the tables, and reading
+//! what else the ledger has recorded.
 //!
 //! That takes about a hundred requests to the checkpoint store. A process that starts makes them in
 //! turn, so that a build which is refused has changed nothing. In a reconfiguration every event waits
-//! for them, and the change cannot be taken back. So the nodes make them side by side.
+//! for them, and the change cannot be taken back. So the nodes make them side by side, for the
+//! checkpoint that they have seen end the configuration, and begin again if they restore another.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-use ledgerline_checkpoints::patiently;
+use futures::FutureExt;
+use ledgerline_api::Application;
+use ledgerline_api::erased::SLOTS;
+use ledgerline_checkpoints::{CheckpointStore, Manifest, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, SettingsRecord};
-use ledgerline_protocol::NodeId;
+use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
+use tokio::task::spawn_blocking;
 
 use super::start::Role;
 use super::warm_up::warm_up_or_start_over;
@@ -22,6 +28,8 @@ use crate::driver::Driver;
 use crate::poison::Sentry;
 use crate::settings::SettingsWatch;
 use crate::status::Phase;
+use crate::stored_rows::placed_tables;
+use crate::switch::{Groundwork, hasten};
 use crate::{checkpoint, defaults};
 
 /// Why a node starts a replica.
@@ -37,17 +45,30 @@ pub(super) enum Occasion {
 }
 
 impl Occasion {
+    /// Whether every event waits for this start.
+    pub fn is_switch(self) -> bool {
+        matches!(self, Occasion::Reconfiguration | Occasion::Joining)
+    }
+
     /// Does two steps of a start, in this order unless events wait for them.
     pub async fn both<A, B>(
         self,
         first: impl Future<Output = Result<A>>,
         second: impl Future<Output = Result<B>>,
     ) -> Result<(A, B)> {
-        match self {
-            Occasion::Reconfiguration | Occasion::Joining => tokio::try_join!(first, second),
-            Occasion::ColdStart | Occasion::StateSync => Ok((first.await?, second.await?)),
+        match self.is_switch() {
+            true => tokio::try_join!(first, second),
+            false => Ok((first.await?, second.await?)),
         }
     }
+}
+
+/// Where a node is to start a replica.
+pub(super) struct Outset {
+    pub occasion: Occasion,
+    /// The newest checkpoint, as far as the node has seen.
+    pub newest: Manifest,
+    pub groundwork: Groundwork,
 }
 
 type Prepared = ((Driver, Inputs, Arc<Sentry>), Arc<StateStore>, SettingsRecord);
@@ -58,61 +79,113 @@ impl Node {
         &self,
         ledger: &Ledger,
         (identity, id): (&Identity, NodeId),
-        occasion: Occasion,
-        settings: &SettingsWatch<'_>,
+        Outset { occasion, newest, groundwork }: Outset,
+        watch: &SettingsWatch<'_>,
     ) -> Result<Option<Prepared>> {
         let (store, configuration) = (&ledger.checkpoint_store, identity.configuration.number);
         let application = identity.version_in(&self.application)?;
         self.gateway.note_version(application);
         self.gateway.close(Phase::Restoring);
-        // In a reconfiguration its deposition stands, as it is back at once.
-        if matches!(occasion, Occasion::ColdStart | Occasion::StateSync) {
-            self.stand_down(ledger).await;
+        let _haste = occasion.is_switch().then(|| hasten(store, &self.config));
+        let has_deposed = occasion == Occasion::Reconfiguration
+            || occasion == Occasion::Joining && groundwork.has_deposed;
+        let settings_at_hand = groundwork.settings();
+        drop(groundwork);
+        let check = self.check_build((identity, application), id, occasion, store).boxed();
+        let (check, settings) = match occasion.is_switch() {
+            true => (check, watch.at_a_switch(settings_at_hand).await?),
+            false => {
+                // In a reconfiguration its deposition stands, as it is back at once.
+                self.stand_down(ledger).await;
+                (futures::future::ok(check.await?).boxed(), self.join_settings(watch).await?)
+            }
+        };
+        if occasion == Occasion::ColdStart {
+            warm_up_or_start_over(ledger, &self.config, identity, id).await?;
         }
+        let budget = Budget::new(self.config.memory_bytes(), application, &identity.layout)
+            .scaled_down(self.config.tuning.scaled_down);
+        let (key_bytes, result_bytes) = budget.spare_bytes();
+        store.keep_spares(key_bytes, result_bytes);
+        let state_store = ledger.state_stores.of(identity, id.shard).await?;
+        let role = Role {
+            identity,
+            id,
+            application,
+            state_store,
+            settings: &settings,
+            budget,
+            occasion,
+            has_deposed,
+        };
+        let place = (&identity.layout, id.shard);
+        let restore = checkpoint::restore_with_keys(&role.state_store, store, configuration, place);
+        let cases_before = self.gateway.quarantine.fence();
+        let (has_right_widths, restored, links) = match occasion.is_switch() {
+            true => {
+                // A new version is tried on every shard's keys.
+                let slots = match placed_tables(&self.application).is_empty() {
+                    true => role.state_store.slots(),
+                    false => 0..SLOTS,
+                };
+                let read_ahead = store.read_last_delta(&newest, id.shard, slots).map(Ok);
+                let link = self.link(&role, &newest.checkpoint, store);
+                let (checked, (), restored, links) =
+                    Box::pin(async { tokio::try_join!(check, read_ahead, restore, link) }).await?;
+                (checked, restored.filter(|(it, _)| it.epoch == newest.epoch()), links)
+            }
+            false => {
+                let Some(restored) = restore.await? else { return Ok(None) };
+                let links = Box::pin(self.link(&role, &restored.0, store)).await?;
+                (check.await?, Some(restored), links)
+            }
+        };
+        // A replica that was not fenced in time may have run an event that has been rejected since.
+        if self.gateway.quarantine.fence() != cases_before {
+            let tables = role.state_store.clone();
+            if spawn_blocking(move || tables.writer().forget_rows_after(Epoch(0))).await?? {
+                return Ok(None);
+            }
+        }
+        let Some((restored, links)) = restored.zip(links) else { return Ok(None) };
+        if has_right_widths && !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
+            let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
+            self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
+        }
+        let started = self.start_replica(&role, restored, links, store)?;
+        let Role { state_store, .. } = role;
+        Ok(Some((started, state_store, settings)))
+    }
+
+    /// Fails unless this build may run the version. Says whether it could check the widths of keys.
+    async fn check_build(
+        &self,
+        (identity, application): (&Identity, &Arc<Application>),
+        id: NodeId,
+        occasion: Occasion,
+        store: &CheckpointStore,
+    ) -> Result<bool> {
         let check_keys = async {
             patiently(|| store.check_forms(identity, application)).await?;
             array_keys::check_widths_at_a_start(application, identity, store).await
         };
         let slots = identity.layout.slots_of(id.shard);
         let check_rows = upgrade::check((identity, application), slots, store);
-        let raise_format = patiently(|| store.raise_format(configuration));
+        let raise_format = patiently(|| store.raise_format(identity.configuration.number));
         let check = occasion.both(
             occasion.both(check_keys, check_rows),
             occasion.both(raise_format, defaults::adopt(store, application)),
         );
-        let join = async {
-            // A replay only borrows this node's name, and its file may be anybody's.
-            let record = match self.only_replays {
-                true => patiently(|| store.settings()).await?,
-                false => Some(settings.join().await?),
-            };
-            Ok(record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone())))
+        let ((has_right_widths, ()), _) = check.await?;
+        Ok(has_right_widths)
+    }
+
+    async fn join_settings(&self, watch: &SettingsWatch<'_>) -> Result<SettingsRecord> {
+        // A replay only borrows this node's name, and its file may be anybody's.
+        let record = match self.only_replays {
+            true => patiently(|| watch.store.settings()).await?,
+            false => Some(watch.join().await?),
         };
-        let budget = Budget::new(self.config.memory_bytes(), application, &identity.layout)
-            .scaled_down(self.config.tuning.scaled_down);
-        let restore = async {
-            if occasion == Occasion::ColdStart {
-                warm_up_or_start_over(ledger, &self.config, identity, id).await?;
-            }
-            let state_store = ledger.state_stores.of(identity, id.shard).await?;
-            let (key_bytes, result_bytes) = budget.spare_bytes();
-            store.keep_spares(key_bytes, result_bytes);
-            let place = (&identity.layout, id.shard);
-            let restored =
-                checkpoint::restore_with_keys(&state_store, store, configuration, place).await?;
-            Ok((state_store, restored))
-        };
-        let ((((has_right_widths, ()), _), record), (state_store, restored)) =
-            Box::pin(occasion.both(occasion.both(check, join), restore)).await?;
-        let Some(restored) = restored else { return Ok(None) };
-        if has_right_widths && !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
-            let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
-            self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
-        }
-        let settings = &record;
-        let role = Role { identity, id, application, state_store, settings, budget, occasion };
-        let started = self.start_replica(&role, restored, store).await?;
-        let Role { state_store, .. } = role;
-        Ok(started.map(|started| (started, state_store, record)))
+        Ok(record.unwrap_or_else(|| SettingsRecord::provisional(watch.file.clone())))
     }
 }

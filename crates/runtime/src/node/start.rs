@@ -7,16 +7,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use crossbeam_channel::Receiver;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::topics::Catalog;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, SettingsRecord};
-use ledgerline_engine::{Issuer, Replica, RestoredKeys, Setup, Spill};
+use ledgerline_engine::{ExpiringRows, Input, Issuer, Replica, RestoredKeys, Setup, Spill};
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::topics::Sequences;
-use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Pedigree};
+use ledgerline_protocol::{Build, Checkpoint, LaneId, Layout, NodeId, Partition, Pedigree};
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
@@ -50,6 +51,8 @@ pub(super) struct Role<'a> {
     pub settings: &'a SettingsRecord,
     pub budget: Budget,
     pub occasion: Occasion,
+    /// As [`cluster::Setup::has_deposed`].
+    pub has_deposed: bool,
 }
 
 struct Office {
@@ -59,17 +62,59 @@ struct Office {
     catalogs: Vec<Catalog>,
 }
 
+/// All that a replica needs beside its tables, and that takes time to get.
+pub(super) struct Links {
+    office: Office,
+    expiring: ExpiringRows,
+    log: Arc<Log>,
+    bulletins: Bulletins,
+    inputs: Inputs,
+    input_queue: Receiver<Result<Input>>,
+}
+
 impl Node {
-    /// Connects a new replica to everything around it. `None` if the checkpoint that was restored is
-    /// no longer kept, or a table must be restored again.
-    pub(super) async fn start_replica(
+    /// `None` if the checkpoint is no longer kept.
+    pub(super) async fn link(
+        &self,
+        role @ Role { identity, occasion, .. }: &Role<'_>,
+        checkpoint: &Checkpoint,
+        store: &CheckpointStore,
+    ) -> Result<Option<Links>> {
+        let versions = (&self.application, role.application.version());
+        let place = (&*self.own.name, &identity.configuration);
+        let check_placements = placements::check(versions, place, *occasion, store);
+        let room = (&*self.own.dir, role.budget.expiring_bytes());
+        let expiring = expiring::restore(role, store, checkpoint.epoch, room);
+        let take_office = self.take_office(role, checkpoint, store);
+        let recorded = occasion.both(occasion.both(check_placements, expiring), take_office);
+        let (inputs, input_queue) = Inputs::new();
+        let bulletins = Bulletins::new(role.id);
+        let note_start = async {
+            let (build, backups) = (Build(crate::poison::build().await?), &self.gateway.backups);
+            match self.only_replays {
+                true => Ok(()),
+                false => patiently(|| backups.note_start(store, checkpoint, build)).await,
+            }
+        };
+        let log = self.start_log(role, store, checkpoint, &bulletins, &inputs);
+        let ((((), expiring), office), ((), log)) =
+            occasion.both(recorded, occasion.both(note_start, log)).await?;
+        let links =
+            |(office, expiring)| Links { office, expiring, log, bulletins, inputs, input_queue };
+        Ok(office.zip(expiring).map(links))
+    }
+
+    /// Connects a new replica to everything around it.
+    pub(super) fn start_replica(
         &self,
         role: &Role<'_>,
         (checkpoint, keys): (Checkpoint, RestoredKeys),
+        Links { office, expiring, log, bulletins, inputs, input_queue }: Links,
         checkpoint_store: &CheckpointStore,
-    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
-        let Role { identity, id: node, application, ref state_store, settings, occasion, .. } =
-            *role;
+    ) -> Result<(Driver, Inputs, Arc<Sentry>)> {
+        let Role { identity, id: node, application, ref state_store, settings, .. } = *role;
+        let Office { sentry, issuer, sequences, catalogs } = office;
+        self.has_regrouped.store(false, Relaxed);
         let followed = self.config.following(&settings.for_replicas());
         self.gateway.clocks.set_window(followed.idempotency_window());
         let configuration = identity.configuration.number;
@@ -82,18 +127,6 @@ impl Node {
                  edited [change_feed] and not applied it, run `layout apply`"
             );
         }
-        let versions = (&self.application, application.version());
-        let place = (&*self.own.name, &identity.configuration);
-        let check_placements = placements::check(versions, place, checkpoint_store);
-        let room = (&*self.own.dir, role.budget.expiring_bytes());
-        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch, room);
-        let take_office = self.take_office(role, &checkpoint, checkpoint_store);
-        let (((), expiring), office) =
-            occasion.both(occasion.both(check_placements, expiring), take_office).await?;
-        let Some((expiring, Office { sentry, issuer, sequences, catalogs })) = expiring.zip(office)
-        else {
-            return Ok(None);
-        };
         let (ledger, application) = (identity.ledger, application.clone());
         if issuer.refusal.is_none() {
             if node.shard.0 == 0 && !self.only_replays {
@@ -113,14 +146,7 @@ impl Node {
             room_bytes: topics_bytes,
             gateway: (!self.only_replays).then(|| self.gateway.clone()),
         };
-        if !self.only_replays {
-            let backups = &self.gateway.backups;
-            patiently(|| backups.note_start(checkpoint_store, &checkpoint, issuer.build)).await?;
-        }
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
-        let (inputs, input_queue) = Inputs::new();
-        let bulletins = Bulletins::new(node);
-        let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
         let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins.clone(), &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
@@ -213,11 +239,8 @@ impl Node {
         let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO)
             .with_sequences(sequences)
             .with_expiring(expiring);
-        Ok(Some((
-            Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
-            own_inputs,
-            sentry,
-        )))
+        let driver = Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell);
+        Ok((driver, own_inputs, sentry))
     }
 
     /// Reads what else the ledger has recorded for a replica that resumes from `checkpoint`.
@@ -236,15 +259,7 @@ impl Node {
             samples: self.gateway.samples.clone(),
         };
         let own = (&*self.own.name, &*self.own.dir);
-        let cases_before = self.gateway.quarantine.fence();
         let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
-        // A replica that was not fenced in time may have run an event that has been rejected since.
-        if sentry.cases != cases_before {
-            let tables = role.state_store.clone();
-            if spawn_blocking(move || tables.writer().forget_rows_after(Epoch(0))).await?? {
-                return Ok(None);
-            }
-        }
         let look_for_lease = async {
             match self.only_replays {
                 true => Ok(()),
@@ -252,7 +267,7 @@ impl Node {
             }
         };
         let build = Build(crate::poison::build().await?);
-        let issuer = issuer(store, build, self.has_regrouped.swap(false, Relaxed));
+        let issuer = issuer(store, build, self.has_regrouped.load(Relaxed));
         let refusal = self.refusal((build, role), checkpoint, store);
         let (((), issuer), refusal) =
             occasion.both(occasion.both(look_for_lease, issuer), refusal).await?;
@@ -298,7 +313,7 @@ impl Node {
                 shard: id.shard,
                 bulletins: bulletins.clone(),
                 only_replays: self.only_replays,
-                has_deposed: role.occasion == Occasion::Reconfiguration,
+                has_deposed: role.has_deposed,
                 replay: self.replay.clone(),
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),

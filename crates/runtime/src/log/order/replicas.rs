@@ -149,6 +149,33 @@ pub(crate) async fn stand_down(
     Ok(())
 }
 
+/// Tells the store that a node which stands by will read the lanes as they are now, and says whether it has.
+/// One that remembers any record must first check that against the lanes, and so deposes only as a replica.
+pub(crate) async fn depose_ahead(
+    (own, next): (&NodeConfig, &Identity),
+    store: &CheckpointStore,
+    config: &Config,
+) -> Result<bool> {
+    let accepted_losses = store.log_losses().await?.accepted;
+    let (path, ledger) = (own.dir.join(LAST_READ_FILE), next.ledger);
+    let last_read = LastRead { path, ledger, accepted_losses: Arc::new(accepted_losses.into()) };
+    let deposed = store.deposition(&own.name, accepted_losses).await?;
+    let Notes { read, ran } = last_read.load().await?.and_deposed(&deposed);
+    if !read.is_empty() || ran > Epoch(0) {
+        return Ok(false);
+    }
+    let client = connect(config, ledger, store).await?;
+    let histories = join_all(next.layout.all_lanes().map(|lane| client.history(lane.0))).await;
+    if histories.iter().any(is_unused) {
+        return Ok(false);
+    }
+    let reading = (Deposition::Reading(histories.iter().map(History::timeline).collect()), ran);
+    if deposed != reading {
+        store.depose(&own.name, accepted_losses, &reading).await?;
+    }
+    Ok(true)
+}
+
 /// Lets lanes resume without hearing this node, until it runs again. It must be stopped, since one
 /// that is only paused could go on with old log servers.
 pub async fn go_on_without_node(

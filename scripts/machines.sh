@@ -54,6 +54,8 @@ Actions:
   verify [ARGUMENTS]  checks all that was sent against a serial run; with --entries, add
                       `--sample-entries 50` to read only that share of them. After `bench --posted`,
                       it gathers the answers that the loaders recorded, so run it on all of them
+  trial OPTIONS       sends a load through faults and changes, and prints each second's longest wait.
+                      It needs root, nftables, Python 3 and clocks that agree. `trial --help` says more
   chaos ARGUMENTS     records and checks a load while you break things; see tools/trials/CHAOS.md
   sample [SECONDS]    from now on, adds each process's memory, files and bytes on disk to
                       samples-HOST.csv in --logs this often, and returns at once  [10]
@@ -102,12 +104,12 @@ all_nodes=("${nodes[@]}" "${spares[@]}") versioned=("$binary")
 ((versions == 1)) || versioned+=(--versions "$versions")
 mkdir -p "$dir" "$logs"
 
-for part in processes ledger nodes load sample; do source "$(dirname "$0")/machines/$part.sh"; done
+for part in processes ledger nodes load sample faults; do source "$(dirname "$0")/machines/$part.sh"; done
 
 choose_nodes "$(cat "$dir/shards" 2>/dev/null || echo $((${#nodes[@]} / replicas)))"
 write_config
 action=$1 launched=() failure=''
-if [[ $action =~ ^(up|floor|bench|verify|resize|activate)$ ]]; then
+if [[ $action =~ ^(up|floor|bench|trial|verify|resize|activate)$ && ${2:-} != --help ]]; then
   take_back_failure
   trap report_failure EXIT
 fi
@@ -129,6 +131,7 @@ case $1 in
   stolen) stolen "$2" "$3" ;;
   bench) bench "${@:2}" ;;
   verify) "$@" ;;
+  trial) if [[ ${2:-} == --help ]]; then trial_usage; else run_trial "${@:2}"; fi ;;
   chaos) if is_first_loader; then "$@"; fi ;;
   sample) launch sampler sample_for_ever "${2:-10}" ;;
   stop-sampling) kill_all sampler ;;
@@ -138,9 +141,7 @@ case $1 in
   bases) ask_for_bases "${@:2}" ;;
   down)
     kill_all '*'
-    for file in "$dir"/log-*/ledger-id; do
-      [[ ! -f $file ]] || rm -f "/dev/shm/ledgerline-$(<"$file")-$(basename "${file%/*}").notes"
-    done
+    forget_notes
     rm -rf "$dir"/{node-*,log-*[0-9],broker,controller,s3,chaos,recording,shards,*.count}
     ;;
   *) usage && exit 2 ;;

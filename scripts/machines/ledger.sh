@@ -66,6 +66,14 @@ start_log_servers() {
   done
 }
 
+# Deletes what this machine's log servers keep in memory, as a power cut would.
+forget_notes() {
+  local file
+  for file in "$dir"/log-*/ledger-id; do
+    [[ ! -f $file ]] || rm -f "/dev/shm/ledgerline-$(<"$file")-$(basename "${file%/*}").notes"
+  done
+}
+
 await_stores() {
   local server
   for server in "${stores[@]}"; do await curl -fs "http://$server:$s3_port/ledgerline"; done

@@ -8,11 +8,11 @@ bench() {
   [[ -n $part ]] || return 0
   runs=$(next_number runs)
   run=$trial/run-$runs
-  if is_first_loader; then announce "run-$runs-start" $(($(date +%s) + 4)); fi
+  if is_first_loader; then announce "run-$runs-start" "${agreed_start:-$(($(date +%s) + 4))}"; fi
   await curl -fs "$run-start"
   start=$(insist "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")
-  ((${#loaders[@]} > 1)) || together=()
+  ((${#loaders[@]} > 1)) || together=(${agreed_start:+--start-at "$start"})
   if [[ " $* " == *' --posted '* ]] || ! grep -qE '^\[?kafka' "$config"; then
     set -- --record "$dir/recording" "$@"
   fi

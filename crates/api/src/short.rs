@@ -170,7 +170,7 @@ pub(crate) fn text(bytes: &[u8]) -> Option<&str> {
 
 /// As `==`.
 #[inline(always)]
-pub(crate) fn are_equal(one: &[u8], other: &[u8]) -> bool {
+pub fn are_equal(one: &[u8], other: &[u8]) -> bool {
     one.len() == other.len()
         && match one.len() {
             0 => true,

@@ -141,14 +141,15 @@ pub(crate) enum Binary {
     ShiftTime(i64),
 }
 
+/// Its bits say whether it holds if the left operand is greater, equal or less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Comparison {
-    Equal,
-    NotEqual,
-    Less,
-    AtMost,
-    Greater,
-    AtLeast,
+    Equal = 0b010,
+    NotEqual = 0b101,
+    Less = 0b001,
+    AtMost = 0b011,
+    Greater = 0b100,
+    AtLeast = 0b110,
 }
 
 #[derive(Clone, Debug)]

@@ -3,6 +3,7 @@
 
 use std::io::Write;
 
+use ledgerline_api::erased::short;
 use ledgerline_api::{Timestamp, Uuid};
 use smallvec::SmallVec;
 
@@ -339,21 +340,29 @@ pub(crate) fn write_object(fields: &[Column], values: &[Value], out: &mut Vec<u8
     out.push(b'{');
     for (position, (field, value)) in fields.iter().zip(values).enumerate() {
         out.extend((position > 0).then_some(b','));
-        write_value(&field.ty, &Value::Text(&field.name), out);
+        write_text(&field.name, out);
         out.push(b':');
         write_value(&field.ty, value, out);
     }
     out.push(b'}');
 }
 
+#[inline]
+fn write_text(text: &str, out: &mut Vec<u8>) {
+    if !text.bytes().all(|byte| byte > b'"' && byte != b'\\') {
+        return serde_json::to_writer(out, text).expect("a vector takes any text");
+    }
+    out.push(b'"');
+    short::append(out, text.as_bytes());
+    out.push(b'"');
+}
+
 fn write_value(ty: &Type, value: &Value, out: &mut Vec<u8>) {
     match (value, &ty.kind) {
         (Value::Null, _) => out.extend(b"null"),
         (Value::Bool(value), _) => out.extend(if *value { "true" } else { "false" }.bytes()),
-        (Value::Int(value), _) => out.extend(itoa::Buffer::new().format(*value).as_bytes()),
-        (Value::Text(text), _) => {
-            serde_json::to_writer(out, text).expect("a vector takes any text")
-        }
+        (Value::Int(value), _) => short::append(out, itoa::Buffer::new().format(*value).as_bytes()),
+        (Value::Text(text), _) => write_text(text, out),
         (Value::Row(values), Kind::Row(row)) => write_object(&row.fields, values, out),
         (Value::Array(elements), Kind::Array(ty)) => {
             out.push(b'[');

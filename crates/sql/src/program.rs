@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::code::{Check, Expr, Routine};
-use crate::run::{self, Applier, Declarer};
+use crate::run::{self, Applier, Declarer, Flat};
 use crate::{
     Arena, Column, Declared, IndexSchema, Refusal, Row, Rows, Scope, TableSchema, Type, Value,
     Verdict, json,
@@ -163,19 +163,30 @@ impl Stream {
         arena: &'a Arena,
         rows: &mut impl Rows<'a>,
     ) -> Result<Verdict<'a>, Refusal<'a>> {
+        self.apply_by((program, None), event, arena, rows)
+    }
+
+    /// The same, by the procedure's steps if they are given, which is faster.
+    #[inline]
+    pub(crate) fn apply_by<'a>(
+        &'a self,
+        (program, flat): (&'a Program, Option<&'a Flat<'a>>),
+        event: Arguments<'a>,
+        arena: &'a Arena,
+        rows: &mut impl Rows<'a>,
+    ) -> Result<Verdict<'a>, Refusal<'a>> {
         arena.begin_step();
-        run::with_frame(self.procedure.frame_size, |frame| {
-            self.bind(event.values, frame);
-            Applier::run(program, &self.procedure, frame, event.is_scheduled, arena, rows)?;
-            if let Some(Value::Text(reason)) = self.reason_parameter.map(|reason| frame[reason]) {
-                return Ok(Verdict::Rejected(reason));
-            }
-            let outputs = arena.nulls(self.outputs.len())?;
-            for (output, &parameter) in outputs.iter_mut().zip(&self.output_parameters) {
-                *output = frame[parameter];
-            }
-            Ok(Verdict::Applied(outputs))
-        })
+        let frame = arena.nulls(flat.map_or(self.procedure.frame_size, |flat| flat.frame_size))?;
+        self.bind(event.values, frame);
+        Applier::run(program, (&self.procedure, flat), frame, event.is_scheduled, arena, rows)?;
+        if let Some(&Value::Text(reason)) = self.reason_parameter.map(|reason| &frame[reason]) {
+            return Ok(Verdict::Rejected(reason));
+        }
+        let outputs = arena.nulls(self.outputs.len())?;
+        for (output, &parameter) in outputs.iter_mut().zip(&self.output_parameters) {
+            *output = frame[parameter];
+        }
+        Ok(Verdict::Applied(outputs))
     }
 
     /// Appends an applied event's outputs as a JSON object.

@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use bumpalo::Bump;
+use ledgerline_api::erased::{PADDING_BYTES, Padded};
 use ledgerline_api::{Timestamp, Uuid};
 
 use crate::numeric::Numeric;
@@ -143,6 +144,17 @@ impl Arena {
         self.bump.alloc_slice_copy(bytes)
     }
 
+    /// Copies an event or a row in, so that it can be read a word at a time.
+    #[inline(always)]
+    pub(crate) fn padded(&self, bytes: &[u8]) -> Padded<'_> {
+        self.step_bytes.set(self.step_bytes.get() + bytes.len());
+        let mut copy =
+            bumpalo::collections::Vec::with_capacity_in(bytes.len() + PADDING_BYTES, &self.bump);
+        copy.extend_from_slices_copy(&[bytes, &[0; PADDING_BYTES]]);
+        Padded::of(copy.into_bump_slice())
+    }
+
+    #[inline]
     pub(crate) fn begin_step(&self) {
         self.step_bytes.set(0);
     }

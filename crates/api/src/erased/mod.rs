@@ -30,7 +30,7 @@ pub use self::stream::{
     StreamRunner, StreamSchema,
 };
 pub use self::table::TableSchema;
-pub use self::table::dynamic::{NO_COLUMNS, RowCheck, TableDefinition, append_stored, take_stored};
+pub use self::table::dynamic::{NO_COLUMNS, RowCheck, TableDefinition, append_stored};
 pub use self::table::index::IndexSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::application::{SqlCompiler, SqlLineage, SqlSource};
@@ -51,7 +51,8 @@ pub use crate::packed::PackedKeys;
 pub use crate::panics::quietly;
 pub use crate::prefetch::{prefetch, prefetch_address, prefetch_after, prefetch_all};
 pub use crate::rules::Rules;
-pub use crate::short::{Front, append_array, append_short, copy_short};
+pub use crate::short::{Front, append_array, append_short, are_equal, copy_short};
+pub use crate::stored::{PADDING_BYTES, Padded};
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;

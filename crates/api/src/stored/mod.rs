@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::padded::{PADDING_BYTES, Padded};
+pub use self::padded::{PADDING_BYTES, Padded};
 use self::write::Writer;
 use crate::erased::MAX_KEY_BYTES;
 use crate::{Record, short};

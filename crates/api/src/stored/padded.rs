@@ -1,12 +1,12 @@
 //! A stored value that can be read a word at a time, to its very end.
 
 /// So many bytes follow a [`Padded`] value.
-pub(crate) const PADDING_BYTES: usize = size_of::<u64>();
+pub const PADDING_BYTES: usize = size_of::<u64>();
 
 /// A stored value and then [`PADDING_BYTES`] of any bytes, on which nothing depends. Reading or comparing
 /// takes bytes off its front.
 #[derive(Clone, Copy)]
-pub(crate) struct Padded<'a>(&'a [u8]);
+pub struct Padded<'a>(&'a [u8]);
 
 impl<'a> Padded<'a> {
     /// `None` if there are fewer bytes than the padding takes.
@@ -15,6 +15,7 @@ impl<'a> Padded<'a> {
         (bytes.len() >= PADDING_BYTES).then_some(Padded(bytes))
     }
 
+    /// Likewise, but it panics.
     #[inline(always)]
     pub fn of(bytes: &'a [u8]) -> Padded<'a> {
         Padded::new(bytes).expect("it has been padded")
@@ -29,11 +30,19 @@ impl<'a> Padded<'a> {
         self.0
     }
 
+    /// The value alone.
     #[inline(always)]
     pub fn value(self) -> &'a [u8] {
         &self.0[..self.all().len() - PADDING_BYTES]
     }
 
+    /// Reads from its front.
+    #[inline(always)]
+    pub fn read<T: serde::Deserialize<'a>>(&mut self) -> Option<T> {
+        T::deserialize(self).ok()
+    }
+
+    /// Whether only the padding is left.
     #[inline(always)]
     pub fn is_used_up(self) -> bool {
         self.0.len() == PADDING_BYTES

@@ -12,6 +12,7 @@ use ledgerline_api::{Fields, Keys, Rejection, SourceRecord};
 use super::rows::{EngineRows, LoadedRows, fits_timer};
 use super::stored::append_key;
 use super::{Linked, packed};
+use crate::run::Flat;
 use crate::{Arena, Arguments, Declared, Refusal, Scope, Stream, Value, Verdict};
 
 thread_local! {
@@ -23,6 +24,7 @@ thread_local! {
 pub(super) struct SqlLogic {
     pub linked: &'static Linked,
     pub stream: &'static Stream,
+    pub flat: &'static Flat<'static>,
 }
 
 #[cold]
@@ -158,14 +160,14 @@ struct SqlRunner {
 impl StreamRunner for SqlRunner {
     fn apply(&mut self, event: PackedEvent, mut rows: EventRows) -> Result<Ending, Rejection> {
         self.arena.reset();
-        let SqlRunner { logic: SqlLogic { linked, stream }, arena, stored_key } = self;
-        let values = packed::unpack(&mut { event.bytes }, arena).ok_or_else(|| {
+        let SqlRunner { logic: SqlLogic { linked, stream, flat }, arena, stored_key } = self;
+        let values = packed::unpack(&mut arena.padded(event.bytes), arena).ok_or_else(|| {
             Rejection::new(Rejection::ENCODING_FAILED).with_detail("the event can't be unpacked")
         })?;
         let event = Arguments { values, is_scheduled: rows.transaction().is_scheduled() };
         let (loaded, page) = (LoadedRows::default(), Default::default());
         let mut view = EngineRows { linked, arena, engine: &mut rows, stored_key, loaded, page };
-        let verdict = stream.apply(&linked.program, event, arena, &mut view);
+        let verdict = stream.apply_by((&linked.program, Some(flat)), event, arena, &mut view);
         drop(view);
         match verdict {
             Ok(Verdict::Applied(outputs)) => {

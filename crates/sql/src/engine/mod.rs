@@ -19,10 +19,13 @@ use ledgerline_api::{Application, ApplicationBuilder, Timers};
 use self::logic::SqlLogic;
 use self::stored::StoredTable;
 use crate::diagnostic::{Compiled, mistake, refuse};
+use crate::run::Flat;
 use crate::{Column, Diagnostic, Kind, Program, compile};
 
 const MOST_TABLES: usize = 256;
 const MOST_PARTITIONS: u32 = 4096;
+/// In nodes of trees. Thousands of streams may each call one long procedure.
+const INLINING_BUDGET: usize = 100_000;
 
 /// A program, and where the engine keeps what it defines.
 struct Linked {
@@ -139,10 +142,12 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
     let linked: &'static Linked = Box::leak(Box::new(Linked { program, tables, indexes }));
     let program = &linked.program;
 
+    let mut budget = INLINING_BUDGET;
     let mut builder = Application::builder(name, version).compiled_from(source, stored_version);
     for stream in numbered(&streams, program.streams.iter().map(|each| (each.name.clone(), each))) {
         let members = Vec::from_iter(stream.inputs.iter().map(|input| &*input.name));
-        let logic = Arc::new(SqlLogic { linked, stream });
+        let flat = Box::leak(Box::new(Flat::of(&stream.procedure, &mut budget)));
+        let logic = Arc::new(SqlLogic { linked, stream, flat });
         let schema = StreamSchema::with_logic(&stream.name, stream.partitions, &members, logic);
         builder = builder.erased_stream(schema);
     }

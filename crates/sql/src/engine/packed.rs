@@ -1,7 +1,7 @@
 //! An event's arguments on their way from its sequencer to its executor. Each value is a tag and then its
 //! stored form, so that the executor need not parse JSON or check domains again.
 
-use ledgerline_api::erased::{append_stored, take_stored};
+use ledgerline_api::erased::{Padded, append_stored};
 use smallvec::SmallVec;
 
 use crate::{Arena, Column, Kind, Row, Type, Value, run};
@@ -48,21 +48,19 @@ fn pack_rarer(value: &Value, out: &mut Vec<u8>) {
     }
 }
 
-pub(super) fn unpack<'a>(bytes: &mut &'a [u8], arena: &'a Arena) -> Option<Row<'a>> {
-    let count = take_stored(bytes).filter(|&count| count <= bytes.len())?;
+pub(super) fn unpack<'a>(bytes: &mut Padded<'a>, arena: &'a Arena) -> Option<Row<'a>> {
+    let count = bytes.read().filter(|&count| count <= bytes.value().len())?;
     let values = arena.nulls(count).ok()?;
     for value in values.iter_mut() {
-        *value = match *bytes.split_off_first()? {
+        *value = match bytes.read()? {
             NULL => continue,
-            INT => Value::Int(take_stored(bytes)?),
-            TEXT => Value::Text(take_stored(bytes)?),
-            BOOL => Value::Bool(take_stored(bytes)?),
-            NUMERIC => {
-                Value::Numeric(take_stored::<i128>(bytes)?.to_le_bytes(), take_stored(bytes)?)
-            }
-            LONG_NUMERIC => Value::LongNumeric(take_stored(bytes)?, take_stored(bytes)?),
-            UUID => Value::Uuid(take_stored(bytes)?),
-            TIME => Value::Time(take_stored(bytes)?),
+            INT => Value::Int(bytes.read()?),
+            TEXT => Value::Text(bytes.read()?),
+            BOOL => Value::Bool(bytes.read()?),
+            NUMERIC => Value::Numeric(bytes.read::<i128>()?.to_le_bytes(), bytes.read()?),
+            LONG_NUMERIC => Value::LongNumeric(bytes.read()?, bytes.read()?),
+            UUID => Value::Uuid(bytes.read()?),
+            TIME => Value::Time(bytes.read()?),
             ROW => Value::Row(unpack(bytes, arena)?),
             ARRAY => Value::Array(unpack(bytes, arena)?),
             _ => return None,

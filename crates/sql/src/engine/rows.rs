@@ -93,8 +93,7 @@ impl<'a> EngineRows<'a, '_, '_, '_> {
         };
         let mut row = None;
         if let Some(others) = self.engine.get(index) {
-            let read =
-                stored.read_row(&self.linked.program.tables[table], (key, others), self.arena);
+            let read = stored.read_row((key, others), self.arena);
             row = Some(read.map_err(|stop| stop.0)?);
         }
         if self.loaded.rows.len() <= index {
@@ -126,8 +125,7 @@ impl<'a> Rows<'a> for EngineRows<'a, '_, '_, '_> {
             self.engine.delete(slot.0);
             return Ok(());
         };
-        let append =
-            |out: &mut _| linked.table(table).append_row(&linked.program.tables[table], row, out);
+        let append = |out: &mut _| linked.table(table).append_row(row, out);
         self.engine.put(slot.0, append).map_err(|fault| fault.reason())
     }
 

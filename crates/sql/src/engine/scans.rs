@@ -45,8 +45,8 @@ impl<'a> EngineRows<'a, '_, '_, '_> {
         let schema = &tables[usize::from(stored.id.0)];
         let read = |key: &[u8], others: &[u8]| {
             let key = schema.compact_key(key).ok_or(Rejection::ENCODING_FAILED)?;
-            let row = read_key(table, &key, arena)
-                .and_then(|key| stored.read_row(table, (key, others), arena));
+            let row =
+                read_key(table, &key, arena).and_then(|key| stored.read_row((key, others), arena));
             row.map_err(|stop| stop.0)
         };
         let mut rows = Vec::new();

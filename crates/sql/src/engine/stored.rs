@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use ledgerline_api::erased::{
-    self, ColumnKind, NO_COLUMNS, RowError, TableDefinition, TableId, append_stored, take_stored,
+    self, ColumnKind, NO_COLUMNS, Padded, RowError, TableDefinition, TableId, append_stored,
 };
 
 use crate::code::Expr;
@@ -19,8 +19,38 @@ pub(super) struct StoredTable {
     pub id: TableId,
     /// The columns in the engine's order, which begins with the key's.
     order: Vec<usize>,
-    /// In that order, what a row has in a column if it is older than that.
-    fillers: Vec<Option<Vec<u8>>>,
+    /// Those after the key.
+    others: Vec<StoredColumn>,
+}
+
+/// What it takes to read or write a column, side by side.
+struct StoredColumn {
+    number: usize,
+    form: Form,
+    nullable: bool,
+    ty: Type,
+    /// What a row has there if it is older than the column.
+    filler: Option<Vec<u8>>,
+}
+
+/// The commonest columns are `NOT NULL`, and of these types.
+#[derive(Clone, Copy)]
+enum Form {
+    Int,
+    Text,
+    Other,
+}
+
+impl StoredColumn {
+    fn new(number: usize, column: &Column, arena: &Arena) -> StoredColumn {
+        let form = match column.ty.kind {
+            Kind::Integer | Kind::Bigint if column.not_null => Form::Int,
+            Kind::Text if column.not_null => Form::Text,
+            _ => Form::Other,
+        };
+        let (ty, nullable) = (column.ty.clone(), !column.not_null);
+        StoredColumn { number, form, nullable, ty, filler: filler(column, arena) }
+    }
 }
 
 /// The stored form of a column's constant default, or else of NULL, if the column allows that.
@@ -41,10 +71,11 @@ pub(super) fn filler(column: &Column, arena: &Arena) -> Option<Vec<u8>> {
 impl StoredTable {
     pub fn new(id: TableId, table: &TableSchema) -> StoredTable {
         let others = (0..table.row.fields.len()).filter(|column| !table.key.contains(column));
-        let order = Vec::from_iter(table.key.iter().copied().chain(others));
+        let order = table.key.iter().copied().chain(others.clone()).collect();
         let arena = Arena::default();
-        let fillers = order.iter().map(|&column| filler(&table.row.fields[column], &arena));
-        StoredTable { id, fillers: fillers.collect(), order }
+        let others =
+            others.map(|number| StoredColumn::new(number, &table.row.fields[number], &arena));
+        StoredTable { id, order, others: others.collect() }
     }
 
     pub fn position_of(&self, column: usize) -> usize {
@@ -58,44 +89,50 @@ impl StoredTable {
             columns: columns.map(|each| column(&each.name, &each.ty, !each.not_null)).collect(),
             key_columns: table.key.len(),
             parent_columns: table.parent_columns,
-            fillers: self.fillers.clone(),
+            fillers: self.others.iter().map(|column| column.filler.clone()).collect(),
             check: Arc::new(move |key, row| self.check_loaded(table, key, row)),
         }
     }
 
     /// Appends all but the key.
-    #[inline]
-    pub fn append_row(&self, table: &TableSchema, row: Row, out: &mut Vec<u8>) {
-        let others = &self.order[table.key.len()..];
-        if others.is_empty() {
+    #[inline(always)]
+    pub fn append_row(&self, row: Row, out: &mut Vec<u8>) {
+        if self.others.is_empty() {
             out.extend_from_slice(NO_COLUMNS);
         }
-        for &column in others {
-            let field = &table.row.fields[column];
-            append_value(&row[column], (&field.ty, !field.not_null), out);
+        for column in &self.others {
+            match (column.form, &row[column.number]) {
+                (Form::Int, Value::Int(value)) => append_stored(value, out),
+                (Form::Text, Value::Text(text)) => append_stored(text, out),
+                (_, value) => append_value(value, (&column.ty, column.nullable), out),
+            }
         }
     }
 
     /// The row with this key and these other columns.
-    #[inline]
+    #[inline(always)]
     pub fn read_row<'a>(
         &self,
-        table: &TableSchema,
         (key, others): (&[Value<'a>], &[u8]),
         arena: &'a Arena,
     ) -> Ran<'static, Row<'a>> {
+        // Text borrows from these bytes, and the engine's may move when the event writes.
+        let mut bytes = arena.padded(if others == NO_COLUMNS { &[] } else { others });
         let row = arena.nulls(self.order.len())?;
         for (&column, value) in self.order.iter().zip(key) {
             row[column] = *value;
         }
-        // Text borrows from these bytes, and the engine's may move when the event writes.
-        let mut bytes = if others == NO_COLUMNS { &[] } else { arena.bytes(others)? };
-        for (&column, filler) in self.order.iter().zip(&self.fillers).skip(key.len()) {
-            if bytes.is_empty() {
-                bytes = arena.bytes(filler.as_ref().ok_or(UNREADABLE)?)?;
+        for column in &self.others {
+            if bytes.is_used_up() {
+                std::hint::cold_path();
+                bytes = arena.padded(column.filler.as_ref().ok_or(UNREADABLE)?);
             }
-            let field = &table.row.fields[column];
-            take_value(&mut row[column], (&field.ty, !field.not_null), &mut bytes, arena)?;
+            let value = &mut row[column.number];
+            match column.form {
+                Form::Int => *value = Value::Int(bytes.read().ok_or(UNREADABLE)?),
+                Form::Text => *value = Value::Text(bytes.read().ok_or(UNREADABLE)?),
+                Form::Other => take_value(value, (&column.ty, column.nullable), &mut bytes, arena)?,
+            }
         }
         Ok(row)
     }
@@ -110,8 +147,7 @@ impl StoredTable {
         let arena = Arena::default();
         let broken =
             |column, stop: Stop| RowError { column, problem: format!("it breaks {}", stop.0) };
-        let row = read_key(table, key, &arena)
-            .and_then(|key| self.read_row(table, (key, others), &arena));
+        let row = read_key(table, key, &arena).and_then(|key| self.read_row((key, others), &arena));
         let row = row.map_err(|stop| broken(None, stop))?;
         for (value, field) in row.iter().zip(&table.row.fields) {
             check_value(*value, &field.ty, &arena)
@@ -183,7 +219,7 @@ pub(super) fn read_key<'a>(
     arena: &'a Arena,
 ) -> Ran<'static, Row<'a>> {
     let values = arena.nulls(table.key.len())?;
-    let mut bytes = arena.bytes(key)?;
+    let mut bytes = arena.padded(key);
     for (value, &column) in values.iter_mut().zip(&table.key) {
         take_value(value, (&table.row.fields[column].ty, false), &mut bytes, arena)?;
     }
@@ -202,7 +238,7 @@ fn append_scalar(value: &Value, out: &mut Vec<u8>) {
     }
 }
 
-#[inline(always)]
+#[inline(never)]
 fn append_value(value: &Value, (ty, nullable): (&Type, bool), out: &mut Vec<u8>) {
     if nullable {
         out.push(u8::from(!value.is_null()));
@@ -241,35 +277,35 @@ fn append_rarer(value: &Value, ty: &Type, out: &mut Vec<u8>) {
 }
 
 /// Leaves `value` as it is if the stored one is NULL.
-#[inline(always)]
+#[inline(never)]
 fn take_value<'a>(
     value: &mut Value<'a>,
     (ty, nullable): (&Type, bool),
-    bytes: &mut &'a [u8],
+    bytes: &mut Padded<'a>,
     arena: &'a Arena,
 ) -> Ran<'static, ()> {
-    if nullable && !take_stored::<bool>(bytes).ok_or(UNREADABLE)? {
+    if nullable && !bytes.read::<bool>().ok_or(UNREADABLE)? {
         return Ok(());
     }
     *value = match &ty.kind {
-        Kind::Integer | Kind::Bigint => Value::Int(take_stored(bytes).ok_or(UNREADABLE)?),
-        Kind::Text => Value::Text(take_stored(bytes).ok_or(UNREADABLE)?),
+        Kind::Integer | Kind::Bigint => Value::Int(bytes.read().ok_or(UNREADABLE)?),
+        Kind::Text => Value::Text(bytes.read().ok_or(UNREADABLE)?),
         _ => take_rarer(ty, bytes, arena)?,
     };
     Ok(())
 }
 
 #[inline(never)]
-fn take_rarer<'a>(ty: &Type, bytes: &mut &'a [u8], arena: &'a Arena) -> Ran<'static, Value<'a>> {
+fn take_rarer<'a>(ty: &Type, bytes: &mut Padded<'a>, arena: &'a Arena) -> Ran<'static, Value<'a>> {
     let value = match &ty.kind {
-        Kind::Boolean => take_stored(bytes).map(Value::Bool),
-        Kind::Uuid => take_stored(bytes).map(Value::Uuid),
-        Kind::Time => take_stored(bytes).map(Value::Time),
+        Kind::Boolean => bytes.read().map(Value::Bool),
+        Kind::Uuid => bytes.read().map(Value::Uuid),
+        Kind::Time => bytes.read().map(Value::Time),
         &Kind::Numeric(Some((_, scale))) => {
-            take_stored(bytes).map(|units: i128| Value::Numeric(units.to_le_bytes(), scale.into()))
+            bytes.read().map(|units: i128| Value::Numeric(units.to_le_bytes(), scale.into()))
         }
         Kind::Array(element) => {
-            let count = take_stored(bytes).filter(|&count| count <= bytes.len());
+            let count = bytes.read().filter(|&count| count <= bytes.value().len());
             let elements = arena.nulls(count.ok_or(UNREADABLE)?)?;
             for value in elements.iter_mut() {
                 take_value(value, (element, true), bytes, arena)?;

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 
 use super::expressions::extreme;
-use super::{Frame, Interpreter, World, project};
+use super::{Flat, Frame, Interpreter, World, project};
 use crate::code::{
     Access, Aggregate, Arithmetic, Binary, Destination, Expr, Insert, List, OnConflict, Query,
     Routine, Statement,
@@ -19,26 +19,29 @@ use crate::{Arena, Program, Refusal, Row, Rows, Scan, Slot, TableSchema, Value, 
 const MAX_SCANNED_ROWS: usize = 1000;
 
 pub(crate) struct Applier<'a, 'r, R> {
-    program: &'a Program,
-    rows: &'r mut R,
+    pub(super) program: &'a Program,
+    pub(super) rows: &'r mut R,
 }
 
 impl<'a, 'r, R: Rows<'a>> Applier<'a, 'r, R> {
     pub fn run(
         program: &'a Program,
-        procedure: &'a Routine,
+        (procedure, flat): (&'a Routine, Option<&'a Flat<'a>>),
         frame: &mut Frame<'a>,
         is_scheduled: bool,
         arena: &'a Arena,
         rows: &'r mut R,
     ) -> Result<(), Refusal<'a>> {
         let mut interpreter = Interpreter::new(Applier { program, rows }, arena, is_scheduled);
-        let ended = interpreter.enter(procedure, frame);
+        let ended = match flat {
+            Some(flat) => interpreter.run_flat(flat, frame),
+            None => interpreter.enter(procedure, frame),
+        };
         ended.map_err(|stop| Refusal { reason: stop.0, detail: interpreter.detail.map(Into::into) })
     }
 
     #[inline]
-    fn slot(&mut self, table: usize, key: Row<'a>) -> Ran<'a, Slot> {
+    pub(super) fn slot(&mut self, table: usize, key: Row<'a>) -> Ran<'a, Slot> {
         self.rows.look_up(table, key).map_err(Stop)
     }
 }
@@ -264,15 +267,31 @@ impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
         for (column, expr) in assignments {
             new[*column] = self.value(expr, frame)?;
         }
-        self.check_row(&self.world.program.tables[table], new)?;
-        self.store(table, slot, Some(old), new)?;
+        self.replace(table, slot, old, new)?;
         Ok(new)
     }
 
+    #[inline]
+    pub(super) fn replace(
+        &mut self,
+        table: usize,
+        slot: Slot,
+        old: Row<'a>,
+        new: Row<'a>,
+    ) -> Ran<'a, ()> {
+        self.check_row(&self.world.program.tables[table], new)?;
+        self.store(table, slot, Some(old), new)
+    }
+
     /// Returns the row that it wrote.
-    fn insert(&mut self, insert: &'a Insert, frame: &mut Frame<'a>) -> Ran<'a, Option<Row<'a>>> {
+    #[inline]
+    pub(super) fn insert_row(
+        &mut self,
+        insert: &'a Insert,
+        new: Row<'a>,
+        frame: &mut Frame<'a>,
+    ) -> Ran<'a, Option<Row<'a>>> {
         let schema = &self.world.program.tables[insert.table];
-        let new: Row = self.values(&insert.values, frame)?;
         self.check_row(schema, new)?;
         if schema.output_partitions.is_some() {
             return self.world.rows.emit(insert.table, new).map(|()| Some(new)).map_err(Stop);
@@ -386,7 +405,8 @@ impl<'a, R: Rows<'a>> World<'a> for Applier<'a, '_, R> {
                 return Ok(Some(Value::Bool(result.is_some())));
             }
             Statement::Insert(insert, into) => {
-                (this.insert(insert, frame)?, insert.row, &insert.returning, into)
+                let new = this.values(&insert.values, frame)?;
+                (this.insert_row(insert, new, frame)?, insert.row, &insert.returning, into)
             }
             Statement::Change(query, assignments, into) => {
                 (this.change(query, assignments.as_deref(), frame)?, query.row, &query.list, into)

@@ -1,6 +1,8 @@
 //! Conditions, which are most of what a procedure evaluates. They compare values where those lie,
 //! and give a byte, because copying a value that has just been written stalls the processor.
 
+use ledgerline_api::erased::short;
+
 use super::{Frame, Interpreter, World};
 use crate::Value;
 use crate::code::{Comparison, Expr};
@@ -45,11 +47,14 @@ pub(super) fn leaf<'a, 'f>(expr: &'a Expr, frame: &'f Frame<'a>) -> Option<&'f V
 }
 
 #[inline(always)]
-fn compare(comparison: Comparison, left: &Value, right: &Value) -> Truth {
+pub(super) fn compare(comparison: Comparison, left: &Value, right: &Value) -> Truth {
     match (left, right) {
         (Value::Int(left), Value::Int(right)) => Truth::of(comparison.holds(left.cmp(right))),
-        (Value::Text(left), Value::Text(right)) if comparison == Comparison::Equal => {
-            Truth::of(left == right)
+        (Value::Text(left), Value::Text(right))
+            if matches!(comparison, Comparison::Equal | Comparison::NotEqual) =>
+        {
+            let is_equal = short::are_equal(left.as_bytes(), right.as_bytes());
+            Truth::of(is_equal == (comparison == Comparison::Equal))
         }
         (Value::Null, _) | (_, Value::Null) => Truth::Null,
         (Value::Unknown, _) | (_, Value::Unknown) => Truth::Unknown,
@@ -58,7 +63,7 @@ fn compare(comparison: Comparison, left: &Value, right: &Value) -> Truth {
 }
 
 #[inline(always)]
-fn null_test(value: &Value, negated: bool) -> Truth {
+pub(super) fn null_test(value: &Value, negated: bool) -> Truth {
     match value {
         Value::Unknown => Truth::Unknown,
         Value::Row(row) if row.iter().any(Value::is_unknown) => Truth::Unknown,

@@ -111,7 +111,7 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
         Ok(())
     }
 
-    fn block(
+    pub(super) fn block(
         &mut self,
         statements: &'a [Statement],
         frame: &mut Frame<'a>,

@@ -6,10 +6,13 @@ mod conditions;
 mod control;
 mod declare;
 mod expressions;
+mod flat;
+mod flatten;
 mod operators;
 
 pub(crate) use self::apply::Applier;
 pub(crate) use self::declare::Declarer;
+pub(crate) use self::flat::Flat;
 use crate::code::{Access, Check, Expr, Query, Statement};
 use crate::numeric::Numeric;
 use crate::outcome::{Ran, Stop};

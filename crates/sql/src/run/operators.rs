@@ -14,33 +14,57 @@ const DAY_MICROS: i64 = 86_400_000_000;
 
 #[inline]
 pub(super) fn integer(value: Option<i64>) -> Ran<'static, Value<'static>> {
-    value.filter(|&value| i32::try_from(value).is_ok()).map(Value::Int).ok_or(Stop::OUT_OF_RANGE)
+    within(Width::Integer, value).map(Value::Int)
 }
 
 pub(super) fn number(value: &Value) -> Numeric {
     Numeric::of(value).expect("the compiler has checked that it is a number")
 }
 
-#[inline]
-fn within(width: Width, value: Option<i64>) -> Ran<'static, Value<'static>> {
-    if width == Width::Integer {
-        integer(value)
-    } else {
-        value.map(Value::Int).ok_or(Stop::OUT_OF_RANGE)
-    }
+#[inline(always)]
+fn within(width: Width, value: Option<i64>) -> Ran<'static, i64> {
+    let fits = |&value: &i64| width != Width::Integer || i32::try_from(value).is_ok();
+    value.filter(fits).ok_or(Stop::OUT_OF_RANGE)
 }
 
 impl Comparison {
-    #[inline]
+    #[inline(always)]
     pub(super) fn holds(self, order: Ordering) -> bool {
+        (self as u8) >> (order as i8).wrapping_add(1) & 1 == 1
+    }
+
+    /// The one that is true where this one is false.
+    pub(super) fn opposite(self) -> Comparison {
         match self {
-            Comparison::Equal => order.is_eq(),
-            Comparison::NotEqual => order.is_ne(),
-            Comparison::Less => order.is_lt(),
-            Comparison::AtMost => order.is_le(),
-            Comparison::Greater => order.is_gt(),
-            Comparison::AtLeast => order.is_ge(),
+            Comparison::Equal => Comparison::NotEqual,
+            Comparison::NotEqual => Comparison::Equal,
+            Comparison::Less => Comparison::AtLeast,
+            Comparison::AtMost => Comparison::Greater,
+            Comparison::Greater => Comparison::AtMost,
+            Comparison::AtLeast => Comparison::Less,
         }
+    }
+}
+
+impl Width {
+    #[inline(always)]
+    pub(super) fn is_integer(self) -> bool {
+        self != Width::Numeric
+    }
+}
+
+impl Arithmetic {
+    #[inline(always)]
+    pub(super) fn on_integers(self, width: Width, left: i64, right: i64) -> Ran<'static, i64> {
+        let result = match self {
+            Arithmetic::Add => left.checked_add(right),
+            Arithmetic::Subtract => left.checked_sub(right),
+            Arithmetic::Multiply => left.checked_mul(right),
+            _ if right == 0 => return Err(Stop::DIVISION_BY_ZERO),
+            Arithmetic::Divide => left.checked_div(right),
+            Arithmetic::Remainder => Some(left.wrapping_rem(right)),
+        };
+        within(width, result)
     }
 }
 
@@ -49,7 +73,9 @@ impl Unary {
         Ok(match (self, operand) {
             (Unary::Not, Value::Bool(value)) => Value::Bool(!value),
             (Unary::Matches(pattern), Value::Text(text)) => Value::Bool(pattern.matches(text)),
-            (Unary::Abs(width), Value::Int(value)) => within(*width, value.checked_abs())?,
+            (Unary::Abs(width), Value::Int(value)) => {
+                Value::Int(within(*width, value.checked_abs())?)
+            }
             (Unary::Abs(_), _) => number(&operand).magnitude().value(arena)?,
             (Unary::Length, Value::Text(text)) => Value::Int(text.chars().count() as i64),
             (Unary::Length, Value::Array(elements)) => Value::Int(elements.len() as i64),
@@ -75,26 +101,17 @@ impl Binary {
         arena: &'a Arena,
     ) -> Ran<'a, Value<'a>> {
         match (self, left, right) {
-            (
-                Binary::Arithmetic(operation, width @ (Width::Integer | Width::Bigint)),
-                Value::Int(left),
-                Value::Int(right),
-            ) => {
-                let result = match operation {
-                    Arithmetic::Add => left.checked_add(right),
-                    Arithmetic::Subtract => left.checked_sub(right),
-                    Arithmetic::Multiply => left.checked_mul(right),
-                    _ if right == 0 => return Err(Stop::DIVISION_BY_ZERO),
-                    Arithmetic::Divide => left.checked_div(right),
-                    Arithmetic::Remainder => Some(left.wrapping_rem(right)),
-                };
-                within(width, result)
+            (Binary::Arithmetic(operation, width), Value::Int(left), Value::Int(right))
+                if width.is_integer() =>
+            {
+                operation.on_integers(width, left, right).map(Value::Int)
             }
             _ => self.apply_rarer(left, right, arena),
         }
     }
 
-    fn apply_rarer<'a>(
+    #[inline(never)]
+    pub(super) fn apply_rarer<'a>(
         self,
         left: Value<'a>,
         right: Value<'a>,

@@ -31,7 +31,7 @@ pub struct TableDefinition {
     pub key_columns: usize,
     /// If it is ordered, how many of those are the parent.
     pub parent_columns: Option<usize>,
-    /// For each column, the stored form of what a row has there if it is older than the column.
+    /// For each column after the key, the stored form of what a row has there if it is older than the column.
     pub fillers: Vec<Option<Vec<u8>>>,
     /// The constraints that its columns' kinds do not express.
     pub check: RowCheck,
@@ -51,7 +51,7 @@ pub fn append_stored(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
 
 /// Reads such a value from the front of `bytes`.
 #[inline(always)]
-pub fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)
@@ -59,8 +59,7 @@ pub fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 
 impl TableSchema {
     pub(crate) fn of_definition(id: TableId, table: TableDefinition) -> Result<Self, String> {
-        let TableDefinition { name, columns, key_columns, parent_columns, mut fillers, check } =
-            table;
+        let TableDefinition { name, columns, key_columns, parent_columns, fillers, check } = table;
         let stored_forms = Vec::from_iter(columns.iter().map(form_of));
         let order = |count| KeyOrder::new(count, &columns[..key_columns], &stored_forms);
         Ok(Self {
@@ -77,7 +76,7 @@ impl TableSchema {
             order: parent_columns.map(order).transpose()?,
             columns,
             stored_forms,
-            typed: Arc::new(Dynamic { check, fillers: fillers.split_off(key_columns) }),
+            typed: Arc::new(Dynamic { check, fillers }),
             is_system: false,
             timers: None,
             generator: None,

@@ -5,9 +5,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use crate::Value;
 use crate::numeric::Rounding;
 use crate::pattern::Pattern;
+use crate::{Type, Value};
 
 // A tag of its own is quicker to read than one that is packed into a field.
 #[derive(Clone, Debug)]
@@ -173,6 +173,18 @@ pub(crate) struct Check {
     pub shortcut: Option<Shortcut>,
 }
 
+impl Check {
+    /// Whether it holds, if its shortcut can tell.
+    #[inline(always)]
+    pub fn by_shortcut(&self, value: &Value) -> Option<bool> {
+        match (&self.shortcut, value) {
+            (Some(Shortcut::Within(range)), Value::Int(integer)) => Some(range.contains(integer)),
+            (Some(Shortcut::Matches(pattern)), Value::Text(text)) => Some(pattern.matches(text)),
+            _ => None,
+        }
+    }
+}
+
 /// All that a domain's check asks of a value that is not NULL. Most are so simple, and they run on
 /// every member of every event.
 #[derive(Clone, Debug)]
@@ -218,6 +230,7 @@ impl Shortcut {
 pub(crate) struct Routine {
     /// The parameters come first in the frame, and then `FOUND`.
     pub parameters: usize,
+    pub parameter_types: Vec<Type>,
     pub frame_size: usize,
     pub body: Vec<Statement>,
     pub reads_time: bool,

@@ -2,6 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 
+use smallvec::SmallVec;
+
+use crate::value::are_same;
 use crate::{Row, Value};
 
 /// Up to so many keys, comparing with each is faster than hashing.
@@ -36,10 +39,9 @@ pub enum Scope<'a> {
 }
 
 /// An event's keys and scopes, in the order in which its procedure meets them.
-/// Use one for many events, and it stops allocating.
 #[derive(Debug, Default)]
 pub struct Declared<'a> {
-    keys: Vec<DeclaredKey<'a>>,
+    keys: SmallVec<[DeclaredKey<'a>; FEW_KEYS]>,
     /// The positions of the keys after the first few.
     later_keys: HashMap<(usize, Row<'a>), usize>,
     scopes: Vec<(Scope<'a>, bool)>,
@@ -60,7 +62,7 @@ impl<'a> Declared<'a> {
     #[inline]
     fn position(&self, table: usize, key: &[Value<'a>]) -> Option<usize> {
         let mut first = self.keys.iter().take(FEW_KEYS);
-        match first.position(|declared| declared.table == table && declared.key == key) {
+        match first.position(|declared| declared.table == table && are_same(declared.key, key)) {
             None if self.keys.len() > FEW_KEYS => {
                 let later: &HashMap<(usize, Row), usize> = &self.later_keys;
                 later.get(&(table, key)).copied()
@@ -71,7 +73,6 @@ impl<'a> Declared<'a> {
 
     pub(crate) fn clear(&mut self) {
         self.keys.clear();
-        self.keys.reserve(FEW_KEYS);
         self.later_keys.clear();
         self.scopes.clear();
         self.later_scopes.clear();

@@ -3,7 +3,7 @@
 
 use std::io::Write;
 
-use ledgerline_api::erased::short;
+use ledgerline_api::erased::{append_short, are_equal};
 use ledgerline_api::{Timestamp, Uuid};
 use smallvec::SmallVec;
 
@@ -124,8 +124,7 @@ impl<'a> JsonReader<'a> {
         values.fill(Value::Unknown);
         let mut likely = 0;
         self.items(*b"{}", depth, |reader| {
-            let position = if fields.get(likely).is_some_and(|field| reader.take_name(&field.name))
-            {
+            let position = if fields.get(likely).is_some_and(|field| reader.take_name(field)) {
                 Some(likely)
             } else {
                 let name = reader.string()?;
@@ -154,10 +153,9 @@ impl<'a> JsonReader<'a> {
 
     /// Takes a member's name if it is this one, written plainly.
     #[inline]
-    fn take_name(&mut self, name: &str) -> bool {
-        let is_plain = |byte: u8| byte > b'"' && byte != b'\\';
+    fn take_name(&mut self, Column { name, is_plain, .. }: &Column) -> bool {
         let is_next = matches!(self.rest().get(..name.len() + 2), Some([b'"', written @ .., b'"'])
-            if written.iter().zip(name.bytes()).all(|(&left, right)| left == right && is_plain(left)));
+            if *is_plain && are_equal(written, name.as_bytes()));
         self.at += if is_next { name.len() + 2 } else { 0 };
         is_next
     }
@@ -171,7 +169,9 @@ impl<'a> JsonReader<'a> {
             _ => self.rarer_value(name, ty, depth)?,
         };
         let value = value.ok_or_else(|| malformed(name, format_args!("is not a valid {ty}")))?;
-        if let Some(domain) = &ty.domain {
+        if let Some(domain) = &ty.domain
+            && !domain.checks.iter().all(|check| check.by_shortcut(&value) == Some(true))
+        {
             run::check(&domain.checks, value, self.arena)
                 .map_err(|stop| malformed(name, format_args!("breaks {}", stop.0)))?;
         }
@@ -340,29 +340,27 @@ pub(crate) fn write_object(fields: &[Column], values: &[Value], out: &mut Vec<u8
     out.push(b'{');
     for (position, (field, value)) in fields.iter().zip(values).enumerate() {
         out.extend((position > 0).then_some(b','));
-        write_text(&field.name, out);
+        if field.is_plain {
+            out.push(b'"');
+            append_short(out, field.name.as_bytes());
+            out.push(b'"');
+        } else {
+            write_value(&field.ty, &Value::Text(&field.name), out);
+        }
         out.push(b':');
         write_value(&field.ty, value, out);
     }
     out.push(b'}');
 }
 
-#[inline]
-fn write_text(text: &str, out: &mut Vec<u8>) {
-    if !text.bytes().all(|byte| byte > b'"' && byte != b'\\') {
-        return serde_json::to_writer(out, text).expect("a vector takes any text");
-    }
-    out.push(b'"');
-    short::append(out, text.as_bytes());
-    out.push(b'"');
-}
-
 fn write_value(ty: &Type, value: &Value, out: &mut Vec<u8>) {
     match (value, &ty.kind) {
         (Value::Null, _) => out.extend(b"null"),
         (Value::Bool(value), _) => out.extend(if *value { "true" } else { "false" }.bytes()),
-        (Value::Int(value), _) => short::append(out, itoa::Buffer::new().format(*value).as_bytes()),
-        (Value::Text(text), _) => write_text(text, out),
+        (Value::Int(value), _) => append_short(out, itoa::Buffer::new().format(*value).as_bytes()),
+        (Value::Text(text), _) => {
+            serde_json::to_writer(out, text).expect("a vector takes any text")
+        }
         (Value::Row(values), Kind::Row(row)) => write_object(&row.fields, values, out),
         (Value::Array(elements), Kind::Array(ty)) => {
             out.push(b'[');

@@ -42,6 +42,11 @@ pub trait Rows<'a> {
     /// The slot of a key. The same key always gets the same slot.
     fn look_up(&mut self, table: usize, key: Row<'a>) -> Result<Slot, &'static str>;
 
+    /// The same for a key that the event has probably not used yet.
+    fn look_up_anew(&mut self, table: usize, key: Row<'a>) -> Result<Slot, &'static str> {
+        self.look_up(table, key)
+    }
+
     /// A scan's first row, or the one after a row that it has just returned.
     fn next(
         &mut self,

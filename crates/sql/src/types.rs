@@ -68,6 +68,8 @@ pub struct Column {
     pub not_null: bool,
     /// Already converted to the type.
     pub(crate) default: Option<Expr>,
+    /// Whether JSON spells its name without escapes.
+    pub(crate) is_plain: bool,
 }
 
 /// A table, or an output if it has no key.
@@ -103,7 +105,8 @@ pub struct IndexSchema {
 
 impl Column {
     pub(crate) fn new(name: &str, ty: Type) -> Column {
-        Column { name: name.into(), ty, not_null: false, default: None }
+        let is_plain = name.bytes().all(|byte| byte > b'"' && byte != b'\\');
+        Column { name: name.into(), ty, not_null: false, default: None, is_plain }
     }
 }
 

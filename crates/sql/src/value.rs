@@ -6,7 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use bumpalo::Bump;
-use ledgerline_api::erased::{PADDING_BYTES, Padded};
+use ledgerline_api::erased::{PADDING_BYTES, Padded, copy_short};
 use ledgerline_api::{Timestamp, Uuid};
 
 use crate::numeric::Numeric;
@@ -15,6 +15,8 @@ use crate::outcome::{Ran, Stop};
 pub(crate) const MAX_VALUE_BYTES: usize = 1 << 20;
 /// What one step of one event may take from its arena.
 const MAX_STEP_BYTES: usize = 256 << 20;
+/// Up to this many bytes are copied into room of a fixed size, which is quicker to clear.
+const SHORT_BYTES: usize = 120;
 /// The years 1 to 9999, in microseconds since 1970.
 pub(crate) const YEARS: RangeInclusive<i64> = -62_135_596_800_000_000..=253_402_300_799_999_999;
 /// PostgreSQL's limit on the columns of a table or a composite.
@@ -95,6 +97,15 @@ impl Value<'_> {
     }
 }
 
+/// As `==`, for keys.
+#[inline(always)]
+pub(crate) fn are_same(left: &[Value], right: &[Value]) -> bool {
+    match (left, right) {
+        ([Value::Int(left)], [Value::Int(right)]) => left == right,
+        _ => left == right,
+    }
+}
+
 /// A scalar as text, such as an event's id or a record's key. Anything else prints nothing.
 impl fmt::Display for Value<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -139,6 +150,11 @@ impl Arena {
         self.bump.alloc_str(text)
     }
 
+    #[inline(always)]
+    pub(crate) fn filled<T: Copy>(&self, count: usize, value: T) -> &mut [T] {
+        self.bump.alloc_slice_fill_copy(count, value)
+    }
+
     /// Copies an event in.
     pub(crate) fn keep(&self, bytes: &[u8]) -> &[u8] {
         self.bump.alloc_slice_copy(bytes)
@@ -148,10 +164,12 @@ impl Arena {
     #[inline(always)]
     pub(crate) fn padded(&self, bytes: &[u8]) -> Padded<'_> {
         self.step_bytes.set(self.step_bytes.get() + bytes.len());
-        let mut copy =
-            bumpalo::collections::Vec::with_capacity_in(bytes.len() + PADDING_BYTES, &self.bump);
-        copy.extend_from_slices_copy(&[bytes, &[0; PADDING_BYTES]]);
-        Padded::of(copy.into_bump_slice())
+        let copy = match bytes.len() {
+            ..=SHORT_BYTES => self.bump.alloc([0; SHORT_BYTES + PADDING_BYTES]),
+            length => self.filled(length + PADDING_BYTES, 0),
+        };
+        copy_short(&mut copy[..bytes.len()], bytes);
+        Padded::of(&copy[..bytes.len() + PADDING_BYTES])
     }
 
     #[inline]

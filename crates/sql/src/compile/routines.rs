@@ -169,8 +169,14 @@ impl Catalog {
             timers,
             ..
         } = translator;
-        let routine =
-            Arc::new(Routine { parameters: parameters.len(), frame_size, body, reads_time });
+        let parameter_types = parameters.iter().map(|each| each.column.ty.clone()).collect();
+        let routine = Arc::new(Routine {
+            parameters: parameters.len(),
+            parameter_types,
+            frame_size,
+            body,
+            reads_time,
+        });
         let signature = Signature {
             routine,
             parameters,

@@ -165,7 +165,7 @@ impl StreamRunner for SqlRunner {
             Rejection::new(Rejection::ENCODING_FAILED).with_detail("the event can't be unpacked")
         })?;
         let event = Arguments { values, is_scheduled: rows.transaction().is_scheduled() };
-        let (loaded, page) = (LoadedRows::default(), Default::default());
+        let (loaded, page) = (LoadedRows::new(rows.keys(), arena), Default::default());
         let mut view = EngineRows { linked, arena, engine: &mut rows, stored_key, loaded, page };
         let verdict = stream.apply_by((&linked.program, Some(flat)), event, arena, &mut view);
         drop(view);

@@ -146,7 +146,7 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
     let mut builder = Application::builder(name, version).compiled_from(source, stored_version);
     for stream in numbered(&streams, program.streams.iter().map(|each| (each.name.clone(), each))) {
         let members = Vec::from_iter(stream.inputs.iter().map(|input| &*input.name));
-        let flat = Box::leak(Box::new(Flat::of(&stream.procedure, &mut budget)));
+        let flat = Box::leak(Box::new(Flat::of(program, &stream.procedure, &mut budget)));
         let logic = Arc::new(SqlLogic { linked, stream, flat });
         let schema = StreamSchema::with_logic(&stream.name, stream.partitions, &members, logic);
         builder = builder.erased_stream(schema);

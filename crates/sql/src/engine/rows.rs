@@ -3,12 +3,12 @@
 use ledgerline_api::erased::{self, EventRows, KEY_PREFIX_BYTES, MAX_KEY_BYTES};
 use ledgerline_api::{Output, Rejection, Timestamp};
 use serde_json::value::RawValue;
-use smallvec::SmallVec;
 
 use super::Linked;
 use super::scans::Page;
 use super::stored::append_key;
-use crate::{Arena, Row, Rows, Scan, Slot, TableSchema, Value};
+use crate::value::are_same;
+use crate::{Arena, Row, Rows, Scan, Slot, TableSchema};
 
 const FEW_ROWS: usize = 8;
 /// That of every key which is too long to be stored.
@@ -28,11 +28,17 @@ pub(super) fn output(table: &'static TableSchema) -> Output<Vec<u8>> {
 }
 
 /// The rows that an event has used, so that each is found and decoded once.
-#[derive(Default)]
 pub(super) struct LoadedRows<'a> {
-    rows: SmallVec<[Loaded<'a>; FEW_ROWS]>,
+    rows: &'a mut [Loaded<'a>],
     /// Whether the running statement has asked whether a unique value is taken.
     has_searched: bool,
+}
+
+impl<'a> LoadedRows<'a> {
+    #[inline]
+    pub fn new(keys: usize, arena: &'a Arena) -> Self {
+        LoadedRows { rows: arena.filled(keys, NOT_LOADED), has_searched: false }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -69,14 +75,6 @@ impl Linked {
     }
 }
 
-#[inline(always)]
-fn are_same(left: &[Value], right: &[Value]) -> bool {
-    match (left, right) {
-        ([Value::Int(left)], [Value::Int(right)]) => left == right,
-        _ => left == right,
-    }
-}
-
 impl<'a> EngineRows<'a, '_, '_, '_> {
     #[inline(never)]
     fn load(&mut self, table: usize, key: Row<'a>) -> Result<Slot, Failure> {
@@ -97,7 +95,9 @@ impl<'a> EngineRows<'a, '_, '_, '_> {
             row = Some(read.map_err(|stop| stop.0)?);
         }
         if self.loaded.rows.len() <= index {
-            self.loaded.rows.resize(self.engine.keys(), NOT_LOADED);
+            let more = self.arena.filled(2 * self.engine.keys(), NOT_LOADED);
+            more[..self.loaded.rows.len()].copy_from_slice(self.loaded.rows);
+            self.loaded.rows = more;
         }
         self.loaded.rows[index] = Loaded { table, key, row };
         Ok(Slot(index))
@@ -137,6 +137,11 @@ impl<'a> Rows<'a> for EngineRows<'a, '_, '_, '_> {
             Some(index) => Ok(Slot(index)),
             None => self.load(table, key),
         }
+    }
+
+    #[inline(always)]
+    fn look_up_anew(&mut self, table: usize, key: Row<'a>) -> Result<Slot, Failure> {
+        self.load(table, key)
     }
 
     fn next(

@@ -1,7 +1,7 @@
 //! Conditions, which are most of what a procedure evaluates. They compare values where those lie,
 //! and give a byte, because copying a value that has just been written stalls the processor.
 
-use ledgerline_api::erased::short;
+use ledgerline_api::erased::are_equal;
 
 use super::{Frame, Interpreter, World};
 use crate::Value;
@@ -53,7 +53,7 @@ pub(super) fn compare(comparison: Comparison, left: &Value, right: &Value) -> Tr
         (Value::Text(left), Value::Text(right))
             if matches!(comparison, Comparison::Equal | Comparison::NotEqual) =>
         {
-            let is_equal = short::are_equal(left.as_bytes(), right.as_bytes());
+            let is_equal = are_equal(left.as_bytes(), right.as_bytes());
             Truth::of(is_equal == (comparison == Comparison::Equal))
         }
         (Value::Null, _) | (_, Value::Null) => Truth::Null,

@@ -6,7 +6,7 @@ use super::conditions::{Truth, leaf};
 use super::operators::{integer, number};
 use super::{Frame, Interpreter, World, with_frame};
 use crate::Value;
-use crate::code::{Binary, Check, Conversion, Expr, Shortcut};
+use crate::code::{Binary, Check, Conversion, Expr};
 use crate::outcome::{Ran, Stop};
 use crate::value::MAX_VALUE_BYTES;
 
@@ -241,11 +241,7 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
     #[inline]
     pub(super) fn check(&mut self, checks: &'a [Check], value: Value<'a>) -> Ran<'a, ()> {
         for check in checks {
-            let holds = match (&check.shortcut, value) {
-                (Some(Shortcut::Within(range)), Value::Int(integer)) => range.contains(&integer),
-                (Some(Shortcut::Matches(pattern)), Value::Text(text)) => pattern.matches(text),
-                _ => self.holds(check, value)?,
-            };
+            let holds = check.by_shortcut(&value).map_or_else(|| self.holds(check, value), Ok)?;
             if !holds {
                 return Err(Stop(&check.name));
             }

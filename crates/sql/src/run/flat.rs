@@ -11,6 +11,8 @@ use crate::code::{Binary, Comparison, Conversion, Expr, Insert, Query, Statement
 use crate::outcome::{Ran, Stop};
 use crate::{Row, Rows, Slot, Value};
 
+pub(super) const MEMOS: usize = 16;
+
 pub(crate) struct Flat<'p> {
     /// With room for every inlined call, and for intermediate values.
     pub frame_size: usize,
@@ -91,6 +93,14 @@ pub(super) enum Action<'p> {
         base: usize,
         query: &'p Query,
     },
+    /// Likewise, if the key is a `bigint` or `text` parameter that never changes. The steps that seek the same
+    /// row have the same `memo`, and only the first of them looks it up.
+    FindOnce {
+        table: usize,
+        key: usize,
+        row: usize,
+        memo: usize,
+    },
     /// Changes the row that was found last, which is in the variable `row`.
     Update {
         table: usize,
@@ -134,6 +144,7 @@ impl<'a> Operand<'a> {
 impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
     pub(super) fn run_flat(&mut self, flat: &'a Flat<'a>, frame: &mut Frame<'a>) -> Ran<'a, ()> {
         let mut last_found: (Slot, Row) = (Slot(usize::MAX), &[]);
+        let mut memos = [None; MEMOS];
         let mut steps = flat.steps.iter();
         while let Some(step) = steps.next() {
             let jumps = match &step.action {
@@ -141,13 +152,13 @@ impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
                     frame[*to] = *from.of(frame);
                     continue;
                 }
-                Action::Coalesce { to, from } => match *from.of(frame) {
-                    Value::Null => continue,
-                    value => {
-                        frame[*to] = value;
-                        true
+                Action::Coalesce { to, from } => {
+                    if from.of(frame).is_null() {
+                        continue;
                     }
-                },
+                    frame[*to] = *from.of(frame);
+                    true
+                }
                 Action::Binary { to, operator, operands: [left, right] } => {
                     match (operator, left.of(frame), right.of(frame)) {
                         (
@@ -191,6 +202,21 @@ impl<'a, R: Rows<'a>> Interpreter<'a, Applier<'a, '_, R>> {
                     {
                         last_found = found;
                         frame[query.row] = Value::Row(found.1);
+                        continue;
+                    }
+                    true
+                }
+                &Action::FindOnce { table, key, row, memo } => {
+                    let memo = &mut memos[memo % MEMOS];
+                    if memo.is_none() && !frame[key].is_null() {
+                        let key = self.arena.one(&frame[key])?;
+                        *memo = Some(self.world.rows.look_up_anew(table, key).map_err(Stop)?);
+                    }
+                    if let Some(found) =
+                        memo.and_then(|slot| Some((slot, self.world.rows.read(slot)?)))
+                    {
+                        last_found = found;
+                        frame[row] = Value::Row(found.1);
                         continue;
                     }
                     true

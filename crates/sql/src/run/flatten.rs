@@ -4,12 +4,12 @@
 use std::collections::HashMap;
 
 use super::conditions::{Truth, compare, null_test};
-use super::flat::{Action, Flat, Operand, Step};
-use crate::Value;
+use super::flat::{Action, Flat, MEMOS, Operand, Step};
 use crate::code::{
     Access, Binary, Conversion, Destination, Expr, List, Query, Routine, Statement, Target, Unary,
 };
 use crate::value::NULLS;
+use crate::{Kind, Program, Type, Value};
 
 /// Each event begins by clearing its frame, whichever calls it goes on to make.
 const MOST_INLINED_VARIABLES: usize = 128;
@@ -21,8 +21,12 @@ type Label = Vec<usize>;
 struct Activation<'p> {
     base: usize,
     found: usize,
+    /// Of its parameters.
+    types: &'p [Type],
     /// The parameters that keep a constant argument.
     constants: HashMap<usize, Value<'p>>,
+    /// The variables that some statement assigns.
+    assigned: Vec<usize>,
     end: Label,
 }
 
@@ -38,21 +42,34 @@ struct Flattener<'p, 'b> {
     temporaries: Vec<usize>,
     taken: usize,
     budget: &'b mut usize,
+    program: &'p Program,
+    /// The table and the key's variable of each memo.
+    memos: Vec<(usize, usize)>,
 }
 
 impl<'p> Flat<'p> {
     /// Each node of a tree takes one from the `budget`. Once that is used up, no call is inlined.
-    pub fn of(procedure: &'p Routine, budget: &mut usize) -> Flat<'p> {
+    pub fn of(program: &'p Program, procedure: &'p Routine, budget: &mut usize) -> Flat<'p> {
         let found = procedure.parameters;
+        let assigned = Statement::assigned(procedure.body.iter(), found);
         let mut flattener = Flattener {
             steps: Vec::new(),
             is_reachable: true,
             last_target: 0,
-            routine: Activation { base: 0, found, constants: HashMap::new(), end: Label::new() },
+            routine: Activation {
+                base: 0,
+                found,
+                types: &procedure.parameter_types,
+                constants: HashMap::new(),
+                assigned,
+                end: Label::new(),
+            },
             frame_size: procedure.frame_size,
             temporaries: Vec::new(),
             taken: 0,
             budget,
+            program,
+            memos: Vec::new(),
         };
         flattener.add(Action::Set { to: found, from: Operand::Constant(Value::Bool(false)) });
         flattener.body(procedure);
@@ -348,7 +365,14 @@ impl<'p> Flattener<'p, '_> {
                 }
                 _ => None,
             });
-        let callee = Activation { base, found, constants: constants.collect(), end: Label::new() };
+        let callee = Activation {
+            base,
+            found,
+            types: &procedure.parameter_types,
+            constants: constants.collect(),
+            assigned,
+            end: Label::new(),
+        };
         arguments.push(Operand::Constant(Value::Bool(false)));
         self.add(Action::Enter { base, arguments });
         let caller = std::mem::replace(&mut self.routine, callee);
@@ -359,8 +383,31 @@ impl<'p> Flattener<'p, '_> {
 
     fn find(&mut self, query: &'p Query, absent: &mut Label) {
         query.gates.iter().for_each(|gate| self.test(gate, (true, false), absent));
-        self.add_jumping(Action::Find { base: self.routine.base, query }, absent);
+        let general = Action::Find { base: self.routine.base, query };
+        let action = self.find_once(query).unwrap_or(general);
+        self.add_jumping(action, absent);
         query.filters.iter().for_each(|filter| self.test(filter, (true, false), absent));
+    }
+
+    fn find_once(&mut self, query: &Query) -> Option<Action<'p>> {
+        let Activation { base, assigned, types, .. } = &self.routine;
+        let (table, [Expr::Variable(variable)]) = (query.table, &query.key[..]) else {
+            return None;
+        };
+        let schema = &self.program.tables[table];
+        let needs_no_conversion = matches!(
+            (&types.get(*variable)?.kind, &schema.row.fields[schema.key[0]].ty.kind),
+            (Kind::Integer | Kind::Bigint, Kind::Bigint) | (Kind::Text, Kind::Text)
+        );
+        if !needs_no_conversion || assigned.contains(variable) {
+            return None;
+        }
+        let key = base + variable;
+        if !self.memos.contains(&(table, key)) && self.memos.len() < MEMOS {
+            self.memos.push((table, key));
+        }
+        let memo = self.memos.iter().position(|&sought| sought == (table, key))?;
+        Some(Action::FindOnce { table, key, row: base + query.row, memo })
     }
 
     /// Ends a statement that has its row in the variable `row`, or has jumped to `absent`.

@@ -18,6 +18,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [sql-in-the-engine](sql-in-the-engine.md): where a ledger keeps its SQL, how commands find it, and what an event costs beside Rust.
+- [sql-steps](sql-steps.md): flat steps in place of trees, which halved the serial work of a SQL event.
 - [sql-deploy](sql-deploy.md): how a running ledger gets a version that no binary holds.
 - [sql-evaluator](sql-evaluator.md): one interpreter declares and applies SQL events, and what PostgreSQL does that no evaluator can copy.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.

@@ -43,5 +43,4 @@ at this low rate fixed costs flatter it. And 38% of these events form one serial
 Finding a row that the event has already used by its value, not hashing a named key, skipping empty lists of conditions, and a
 shortcut for keys of one variable were expected to save a fifth of applying. Together with changes to the engine's keys they
 saved 8% of its instructions, from 17,900, and no time that this machine could show. The profile is flat: finding and decoding rows
-take a quarter, encoding them a tenth, and walking trees most of the rest. The next steps are to bind each statement to its slot when the
-event is declared, to inline calls with their constant arguments, and to run closures over unboxed integers in place of trees.
+take a quarter, encoding them a tenth, and walking trees most of the rest. [Flat steps](sql-steps.md) came next.

@@ -9,6 +9,7 @@ mod memory;
 mod postgres;
 mod random;
 mod refusals;
+mod steps;
 mod versions;
 
 const BANK: &str = include_str!("../../../../examples/sql/bank.sql");

@@ -175,6 +175,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 - [idle-builds](idle-builds.md): comparing a new build on samples, and why no check notices every change.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
+- [rolling-upgrades](rolling-upgrades.md): a release rolls out and back as one more build, and one number covers all formats.
 - [safe-versions](safe-versions.md): a new column took a stream down; old row types, kept events, and finding out that a build wraps.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
 - [changing-lanes](changing-lanes.md): the number of lanes follows the shards, and partitions are dealt by load.

@@ -51,7 +51,7 @@ source_files() {
 make_tree() {
   mkdir -p "$tree/bin" "$tree/share/ledgerline"
   strip -o "$tree/bin/ledgerline" "$1"
-  [[ $("$tree/bin/ledgerline" --version) == "ledgerline $version" ]] || fail "$1 is not ledgerline $version."
+  [[ $("$tree/bin/ledgerline" --version) == "ledgerline $version "* ]] || fail "$1 is not ledgerline $version."
   source_files | tar -c --null --files-from - | tar -x -C "$tree/share/ledgerline"
   cp LICENSE "$tree"
   "$work/tools/bin/python" scripts/release/third_party.py >"$tree/THIRD-PARTY-LICENSES"

@@ -38,6 +38,7 @@ WEIGHTS = {
     "cli/cluster": Weight(2, 450),
     "cli/native": Weight(2, 350),
     "cli/lost_disks": Weight(2, 350),
+    "cli/upgrades": Weight(2, 300),
     "trials/bench": Weight(2, 250),
     "ledgerline/heavy": Weight(3, 150),
     "cli/log_servers": Weight(1, 200),

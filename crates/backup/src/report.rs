@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Files, Result};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::Epoch;
+use ledgerline_release::Release;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +46,9 @@ pub struct Report {
     pub archive_seconds: u64,
     /// How large that archive may get.
     pub archive_bytes: u64,
+    /// What its follower runs. Earlier releases do not say.
+    #[serde(default)]
+    pub release: Option<Release>,
 }
 
 /// The server of a backup's bucket. It names no secret, as the ledger's store must not tell a node which

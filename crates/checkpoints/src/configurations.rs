@@ -21,9 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::indexes::{Indexing, first_base};
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
-use super::{
-    CONFIGURATIONS, CheckpointStore, CheckpointStoreError, IDENTITY, Manifest, Result, document,
-};
+use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
 const FINAL: &str = "final.json";
 const ALL_PUBLISHED: &str = "all-published.json";
@@ -118,19 +116,6 @@ impl CheckpointStore {
         self.identity_in(self.mend_manifests().await?.configuration).await
     }
 
-    /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
-    /// running `configuration`'s, and refuse its format.
-    pub async fn raise_format(&self, configuration: u32) -> Result<()> {
-        self.objects.raise_format(IDENTITY).await?;
-        // Reading an identity renews its spare, which must not bring the earlier format back.
-        self.identity_in(0).await?;
-        if configuration > 0 {
-            self.objects.raise_format(&proposal_path(configuration)).await?;
-            self.identity_in(configuration).await?;
-        }
-        Ok(())
-    }
-
     /// The open or approved proposal that follows `configuration`, if there is one.
     pub async fn proposal_after(&self, configuration: u32) -> Result<Option<Proposal>> {
         Ok(self.find_proposal(configuration).await?.1)
@@ -168,7 +153,7 @@ impl CheckpointStore {
         }
         proposal.identity.configuration.number = number;
         let path = proposal_path(number);
-        let stored = self.objects.create(&path, document::encode_identity(&proposal)).await?;
+        let stored = self.objects.create(&path, self.encode_identity(&proposal)).await?;
         self.objects.decode(&path, &stored)
     }
 
@@ -282,7 +267,7 @@ impl CheckpointStore {
         let (starts, replacements, indexes, checked) = Default::default();
         let proposal =
             Proposal { identity, tables, expiring, starts, replacements, indexes, checked };
-        self.objects.create(&proposal_path(number), document::encode_identity(&proposal)).await?;
+        self.objects.create(&proposal_path(number), self.encode_identity(&proposal)).await?;
         self.decide(number, Verdict::Approved).await?;
         Ok(proposal)
     }

@@ -1,11 +1,11 @@
 //! Everything in the checkpoint store but rows and results is JSON, wrapped with a version and a
 //! checksum.
 //!
-//! The version of the identity is the *ledger's format*. It covers all that the ledger stores, here
-//! and on its machines' disks. Every process reads the identity first, and a node raises its version
-//! before it writes anything that an earlier release would misread.
+//! The version of the identity is the [ledger's format](super::format), and every process reads that first.
 
 use bytes::Bytes;
+use ledgerline_release::rehearsal::Medium;
+use ledgerline_release::{Format, Formats};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -14,10 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::objects::Objects;
 use super::{CheckpointStoreError, IDENTITY, Result};
 
-/// Raise it in each release that stores anything which the one before would misread or ignore.
-const LEDGER_FORMAT: u32 = 8;
-/// The version of all other documents, and the oldest ledger's format. Names and digests are made
-/// of their bytes.
+/// The oldest ledger's format, and the version of all other documents up to [`Format::FIRST`]. Names and
+/// digests are made of their bytes.
 const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +28,9 @@ struct Envelope<'a> {
 
 impl Envelope<'_> {
     fn wrap(version: u32, content: &impl Serialize) -> Bytes {
-        let content = &*serde_json::value::to_raw_value(content).expect("documents are plain data");
+        let mut json = serde_json::to_vec(content).expect("documents are plain data");
+        Format(version).encode(Medium::Document, &mut json);
+        let content = serde_json::from_slice(&json).expect("documents are JSON");
         let envelope = Envelope { version, checksum: checksum(version, content), content };
         serde_json::to_vec(&envelope).expect("documents are plain data").into()
     }
@@ -50,8 +50,8 @@ pub(super) fn encode(content: &impl Serialize) -> Bytes {
 }
 
 /// For a document that holds the ledger's identity in some configuration.
-pub(super) fn encode_identity(content: &impl Serialize) -> Bytes {
-    Envelope::wrap(LEDGER_FORMAT, content)
+pub(super) fn encode_identity(format: Format, content: &impl Serialize) -> Bytes {
+    Envelope::wrap(format.0, content)
 }
 
 /// Whether a document is as it was written, by whichever release.
@@ -61,43 +61,50 @@ pub(super) fn is_whole(bytes: &[u8]) -> bool {
 
 impl Objects {
     pub fn decode<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
-        let content = self.unwrap(path, bytes)?.content;
-        serde_json::from_str(content.get()).map_err(|error| self.corrupt(path, error))
+        self.decode_with_version(path, bytes).map(|(content, _)| content)
+    }
+
+    pub fn decode_with_version<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        bytes: &[u8],
+    ) -> Result<(T, Format)> {
+        let Envelope { version, content, .. } = self.unwrap(path, bytes)?;
+        let (format, json) = (Format(version), Bytes::copy_from_slice(content.get().as_bytes()));
+        let json = format.decode(Medium::Document, json, 0..content.get().len());
+        let content = serde_json::from_slice(&json).map_err(|error| self.corrupt(path, error))?;
+        // Nobody writes a document in a format before the ledger records it.
+        self.note_format(format);
+        Ok((content, format))
+    }
+
+    /// As [`encode`], in the ledger's format. Nothing may depend on these bytes, as two processes can
+    /// differ in what they know of that.
+    pub fn encode(&self, content: &impl Serialize) -> Bytes {
+        match self.format() {
+            Format::FIRST => encode(content),
+            later => Envelope::wrap(later.0, content),
+        }
     }
 
     fn unwrap<'a>(&self, path: &str, bytes: &'a [u8]) -> Result<Envelope<'a>> {
         let envelope: Envelope =
             serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
         let (version, is_whole) = (envelope.version, envelope.is_whole());
-        let advice = match version {
-            ..VERSION if path == IDENTITY => {
-                "run the binary that wrote it, or export the tables with that binary and start a \
-                 new ledger from them"
+        let (object, newest) = (|| self.locate(path), Formats::own().newest);
+        match version {
+            ..VERSION if path == IDENTITY => Err(CheckpointStoreError::Refused(format!(
+                "{} is in format {version}, but this binary reads formats {VERSION} to {newest}; run \
+                 the binary that wrote it, or export the tables with that binary and start a new ledger \
+                 from them",
+                object()
+            ))),
+            _ if !is_whole => Err(self.corrupt(path, "it fails its checksum")),
+            _ if (VERSION..=newest.0).contains(&version) => Ok(envelope),
+            _ => {
+                Err(CheckpointStoreError::LaterFormat { object: object(), format: Format(version) })
             }
-            _ if !is_whole => return Err(self.corrupt(path, "it fails its checksum")),
-            VERSION..=LEDGER_FORMAT => return Ok(envelope),
-            _ => "a later release has used this ledger, so run that release or a newer one",
-        };
-        Err(CheckpointStoreError::Refused(format!(
-            "{} is in format {version}, but this binary reads formats {VERSION} to \
-             {LEDGER_FORMAT}; {advice}",
-            self.locate(path)
-        )))
-    }
-
-    /// Gives a document that holds an identity this release's format, and leaves its content as it is.
-    pub async fn raise_format(&self, path: &str) -> Result<()> {
-        let bytes = self.get(path).await?.ok_or_else(|| self.missing(path))?;
-        let Envelope { version, content, .. } = self.unwrap(path, &bytes)?;
-        if version < LEDGER_FORMAT {
-            tracing::info!("raising {} to format {LEDGER_FORMAT}", self.locate(path));
-            // This comes first, so that it is repeated if it is interrupted.
-            if path == IDENTITY {
-                self.mend_all_copies().await?;
-            }
-            self.put(path, encode_identity(&content)).await?;
         }
-        Ok(())
     }
 
     /// A document that may not be there.

@@ -1,6 +1,7 @@
 //! What can go wrong in the checkpoint store, grouped by what the caller should do about it.
 
 use ledgerline_protocol::{Epoch, ShardId};
+use ledgerline_release::{Format, Formats};
 
 /// The result of a checkpoint store operation.
 pub type Result<T, E = CheckpointStoreError> = std::result::Result<T, E>;
@@ -65,6 +66,18 @@ pub enum CheckpointStoreError {
     /// The checkpoint is complete only once another node has built an index.
     #[error("the checkpoint waits for a replica of shard 0 to build an index")]
     IndexAwaited,
+    /// This binary is too old for the ledger.
+    #[error(
+        "{object} is in format {format}, but this binary reads formats up to {}; a later release has \
+         used this ledger, so run that release or a newer one",
+        Formats::own().newest
+    )]
+    LaterFormat {
+        /// The document that shows it.
+        object: String,
+        /// The ledger's format.
+        format: Format,
+    },
     /// The checkpoint store cannot be used as asked until an operator acts.
     #[error("{0}")]
     Refused(String),

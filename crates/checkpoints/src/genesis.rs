@@ -10,6 +10,7 @@ use ledgerline_api::erased::{LedgerTime, TableId, TableSchema};
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::topics::Histories;
 use ledgerline_protocol::{Checkpoint, Epoch, Layout};
+use ledgerline_release::Formats;
 use serde::{Deserialize, Serialize};
 
 use super::answers::{RERUNS, with_next_history};
@@ -152,7 +153,7 @@ impl CheckpointStore {
         let root = self.objects.read::<Root>(IDENTITY).await?;
         if !root.had_lease {
             let root = Root { had_lease: true, ..root };
-            self.objects.put(IDENTITY, document::encode_identity(&root)).await?;
+            self.objects.put(IDENTITY, self.encode_identity(&root)).await?;
         }
         Ok(())
     }
@@ -217,7 +218,7 @@ impl CheckpointStore {
             histories.leap(&contents.manifest.checkpoint, rand::random());
         }
         let own = [
-            (proposal_path(1), document::encode_identity(&proposal)),
+            (proposal_path(1), document::encode_identity(Formats::own().newest, &proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),
             (RERUNS[0].into(), document::encode(&histories.reruns)),
             (RERUNS[1].into(), document::encode(&histories.reruns)),
@@ -234,7 +235,7 @@ impl CheckpointStore {
     /// Makes an identity that was copied from another store fit this one, which has one location.
     pub(super) async fn forget_other_locations(&self) -> Result<()> {
         let root = Root { locations: 1, ..self.objects.read(IDENTITY).await? };
-        self.objects.put(IDENTITY, document::encode_identity(&root)).await
+        self.objects.put(IDENTITY, self.encode_identity(&root)).await
     }
 
     async fn create(
@@ -258,7 +259,7 @@ impl CheckpointStore {
             loaded: Some(digest),
             had_lease: false,
         };
-        let root = document::encode_identity(&root);
+        let root = document::encode_identity(Formats::own().newest, &root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
             self.objects.delete(vec![genesis_path(attempt)]).await?;
             return Err(self.already_holds_a_ledger());

@@ -79,6 +79,7 @@ mod error;
 mod evidence;
 mod files;
 mod folder;
+mod format;
 mod forms;
 mod garbage;
 mod genesis;

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use ledgerline_config::CheckpointsConfig;
+use ledgerline_release::Format;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
@@ -139,6 +140,8 @@ pub(super) struct Objects {
     /// The objects for which a read has used the copy and put nothing back, until they are written.
     pub lone_copies: Arc<parking_lot::Mutex<BTreeSet<String>>>,
     pub recent: Recent,
+    /// The newest format that the ledger is known to record.
+    pub known_format: tokio::sync::watch::Sender<Format>,
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
@@ -170,6 +173,7 @@ impl Objects {
             half_written: Arc::default(),
             lone_copies: Arc::default(),
             recent: Recent::default(),
+            known_format: Default::default(),
             outbox,
             parcel,
             underlay,

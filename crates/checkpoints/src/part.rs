@@ -261,7 +261,7 @@ impl CheckpointStore {
                 let record = spawn_blocking(move || write(&this, &name, &part, summary, summing));
                 let (record, topics) = try_join(record, topics).await?;
                 summary = record.summary.clone();
-                let own = document::encode(&PartRecord { topics, ..record });
+                let own = self.objects.encode(&PartRecord { topics, ..record });
                 let stored = match found {
                     Err(error) => {
                         tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
@@ -324,7 +324,7 @@ impl CheckpointStore {
                     self.objects.settle(PARTS).await?;
                 }
                 let path = manifest_path(part.epoch);
-                self.objects.once().create(&path, document::encode(&manifest)).await?;
+                self.objects.once().create(&path, self.objects.encode(&manifest)).await?;
                 if claims && let Err(error) = self.clear_claims(part.epoch).await {
                     tracing::debug!(%error, "the next checkpoint clears this one's claims");
                 }

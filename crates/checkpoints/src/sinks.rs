@@ -1,6 +1,7 @@
 //! What each sink last said of its copy. Only `status` and the alerts depend on it.
 
 use ledgerline_protocol::Epoch;
+use ledgerline_release::Release;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +24,9 @@ pub struct SinkReport {
     pub problem: Option<String>,
     /// Whether the sink exited with that error.
     pub has_ended: bool,
+    /// What it runs. Earlier releases do not say.
+    #[serde(default)]
+    pub release: Option<Release>,
 }
 
 fn path_of(name: &str) -> String {

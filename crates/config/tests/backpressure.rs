@@ -355,8 +355,15 @@ fn a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_
         }
         rivals += usize::from(bench.unread.remove(&lane).is_some());
         let (boundary, time) = (Boundary::None, LedgerTime::START);
-        let header =
-            Header { configuration: 0, lane, epoch, follows, leading_replica: 1, boundary, time };
+        let header = Header {
+            lane,
+            epoch,
+            follows,
+            leading_replica: 1,
+            boundary,
+            time,
+            ..Header::default()
+        };
         let (batch, digest) = Batch::encode(1, header, Default::default());
         follows = digest;
         bench.give(log_end(lane, vec![(epoch.0 as i64, batch)]));

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Epoch, Layout, Malformed, Message, NodeId, PostOutcome, PostReply, Reply, Settings, ShardId,
     Ticket,
 };
+use ledgerline_release::Format;
 
 use crate::builds::Builds;
 use crate::guard::{Guard, Unfinished};
@@ -18,6 +19,8 @@ use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
     pub now: Duration,
+    /// The shell's last word on the ledger's format. Only new batches go by it.
+    pub format: Format,
     /// The shell's last word on the calendar. Results depend only on what batches carry.
     pub calendar: Option<CalendarTime>,
     /// A calendar time that has surely come, even if the order log is further.

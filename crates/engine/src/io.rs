@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
     Post, PostReply, Proposal, Read, Reply, Results, Seal,
 };
+use ledgerline_release::Format;
 
 use crate::{
     Changes, EvictedTable, Fetch, Fetched, Finished, FoundTimers, Job, Part, SetAside, Shown,
@@ -62,6 +63,8 @@ pub enum Input {
     /// carry the last end that was given, and a timer is offered only once the start has reached it.
     /// No events are ordered after a `None`, nor before the first time if the application has timers.
     Calendar(Option<std::ops::RangeInclusive<CalendarTime>>),
+    /// The ledger records this format, so new batches may have it.
+    Format(Format),
     /// The state store has tables that could be resident. [`Output::ReadyForTables`] answers it.
     TablesOffered,
     /// By how many bytes a resident table may grow from now on; `None` if its memory is needed. It

@@ -64,6 +64,7 @@ fn chunk(from: Position, to: Position) -> Chunk {
 /// The order log with its first batch.
 fn log(configuration: u32, chunk: Chunk, proposals: &[Proposal]) -> Input {
     let header = Header {
+        format: Default::default(),
         configuration,
         lane: LaneId(0),
         epoch: Epoch(1),

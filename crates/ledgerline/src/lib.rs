@@ -28,10 +28,11 @@ pub use commands::Command;
 pub use commands::{Deployment, own_sql, sql_of_origin};
 pub use ledgerline_api::*;
 pub use ledgerline_server::embedded;
-pub use process::{run, shutdown_signal};
+pub use process::{run, shutdown_signal, version};
 
 /// Runs a ledger: serializable multi-key transactions over parallel event streams.
 #[derive(Parser)]
+#[command(version = version())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

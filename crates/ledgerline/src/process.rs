@@ -47,6 +47,17 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ! {
     signal_hook::low_level::exit(code)
 }
 
+/// What `--version` prints: Ledgerline's version, the formats that it runs by, and this executable's build.
+///
+/// Give it to a `clap` parser of your own as its `version`.
+pub fn version() -> &'static str {
+    // Finding the build reads the whole executable, which no other command should wait for.
+    match std::env::args_os().any(|word| word == "--version" || word == "-V") {
+        true => ledgerline_release::Release::own().to_string().leak(),
+        false => env!("CARGO_PKG_VERSION"),
+    }
+}
+
 fn report(error: &anyhow::Error) -> io::Result<()> {
     let mut out = io::stderr().lock();
     writeln!(out, "error: {error}")?;

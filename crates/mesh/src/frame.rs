@@ -1,22 +1,38 @@
 //! Messages in [frames](ledgerline_security::frames). A payload's body is its frame's body.
 
+use std::io;
+
 use anyhow::{Context, ensure};
 use ledgerline_protocol::Message;
-use ledgerline_security::frames;
+use ledgerline_release::Format;
+use ledgerline_release::rehearsal::Medium;
+use ledgerline_security::frames::{self, Frames};
 use tokio::io::AsyncRead;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::pulse::Pulse;
 
+/// Adds a message to `frames`.
+pub(super) fn encode(message: &Message, format: Format, frames: &mut Frames) -> io::Result<()> {
+    frames.push(|buffer| {
+        let start = buffer.len();
+        let body = message.encode(buffer);
+        format.encode(Medium::Mesh, &mut buffer[start..]);
+        Ok(body)
+    })
+}
+
 /// Reads the next message and its size, or `None` for a heartbeat. Every read feeds `pulse`.
 pub(super) async fn read(
     socket: &mut (impl AsyncRead + Unpin),
+    format: Format,
     pulse: &Pulse,
 ) -> anyhow::Result<Option<(Message, usize)>> {
     let (bytes, head_bytes) = frames::read(socket, usize::MAX, || pulse.heard()).await?;
     if bytes.is_empty() {
         return Ok(None);
     }
+    let bytes = format.decode(Medium::Mesh, bytes, 0..head_bytes);
     let message = Message::decode(&bytes).context("a message makes no sense")?;
     let body_bytes = match &message {
         Message::Payload(payload) => {

@@ -1,7 +1,8 @@
 //! The first bytes on a connection: the dialler says who it is, and the listener gives a verdict. A
-//! dialler that is welcome then adds its pedigree, which holds for all that it sends.
+//! welcome names the newest format that both know. The dialler then adds its pedigree. Those two hold
+//! for all that it sends. Every release starts with a hello of the same shape.
 //!
-//! A verdict reveals nothing about the listener. Neither side can know which of the two is set up
+//! A refusal reveals nothing about the listener. Neither side can know which of the two is set up
 //! wrongly, so a refusal is reported on both and stops neither.
 
 use std::{fmt, io};
@@ -9,13 +10,12 @@ use std::{fmt, io};
 use anyhow::{bail, ensure};
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Build, Epoch, NodeId, Pedigree, ShardId};
+use ledgerline_release::{Format, Formats};
 use ledgerline_security::{frames, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"LDGRMESH";
-/// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
-const VERSION: u64 = 15;
 const WELCOME: u8 = 0;
 /// Stands for the dialler in the hello of a [probe](super::probe), which asks for a node by name.
 const PROBE: u64 = u64::MAX;
@@ -51,7 +51,7 @@ impl fmt::Display for Refusal {
         f.write_str(match self {
             Refusal::Version => {
                 "the two speak different versions of the mesh protocol; \
-                 run the same release of Ledgerline on every node"
+                 only consecutive releases of Ledgerline work together, see docs/how-to/upgrade.md"
             }
             Refusal::Ledger => {
                 "the two belong to different ledgers; \
@@ -105,27 +105,32 @@ impl Credentials {
         node: NodeId,
     ) -> Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
-        let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
+        let formats = Formats::own().to_word();
+        let facts = [formats, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
         let configuration = identity.configuration.number ^ (cases as u32).reverse_bits();
         let member = identity.configuration.members.iter().find(|member| member.id == node);
         let name = member.map_or(node_word(node), |member| xxh3_64(member.name.as_bytes()));
         Credentials { facts, configuration, node, name, pedigree }
     }
 
-    /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
+    /// Introduces this node to `peer`, and returns the format to speak. If it is turned away, the error
+    /// is a [`Refusal`].
     pub async fn introduce(
         &self,
         socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
         peer: NodeId,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Format> {
         let [version, ledger, application, layout] = self.facts;
         let (from, to) =
             (u64::from(self.configuration) << 32 | node_word(self.node), node_word(peer));
         let hello = [version, ledger, application, layout, from, to];
         frames::write_hello(socket, MAGIC, &hello).await?;
         hear_verdict(socket).await?;
+        let format = Format(socket.read_u32_le().await?);
+        ensure!(Formats::own().contains(format), Refusal::Version);
         let Pedigree { build, since } = self.pedigree;
-        Ok(frames::write_hello(socket, MAGIC, &[build.0, since.0]).await?)
+        frames::write_hello(socket, MAGIC, &[build.0, since.0]).await?;
+        Ok(format)
     }
 
     /// Fails unless the listener is this node, in whichever configuration.
@@ -149,7 +154,7 @@ impl Credentials {
     }
 
     fn judge_probe(&self, [version, ledger, ..]: [u64; 4], name: u64) -> Result<(), Refusal> {
-        match [version == VERSION, ledger == self.facts[1], name == self.name] {
+        match [shared_format(version).is_some(), ledger == self.facts[1], name == self.name] {
             [false, _, _] => Err(Refusal::Version),
             [_, false, _] => Err(Refusal::Ledger),
             [_, _, false] => Err(Refusal::Address),
@@ -162,15 +167,18 @@ impl Credentials {
         &self,
         socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
         is_peer: impl Fn(NodeId) -> bool,
-    ) -> anyhow::Result<(NodeId, Pedigree)> {
+    ) -> anyhow::Result<Dialler> {
         let [facts @ .., from, to] = frames::read_hello::<6>(socket, MAGIC).await?;
         if from == PROBE {
             give_verdict(socket, self.judge_probe(facts, to)).await?;
             bail!("it only asked who listens here");
         }
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
-        let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
-            _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.configuration) => {
+        let Some(format) = shared_format(facts[0]) else {
+            return give_verdict(socket, Err(Refusal::Version)).await;
+        };
+        let verdict = match (1..facts.len()).find(|&index| facts[index] != self.facts[index]) {
+            _ if facts[1] == self.facts[1] && from >> 32 != u64::from(self.configuration) => {
                 Err(Refusal::Configuration)
             }
             Some(index) => Err(Refusal::ALL[index]),
@@ -178,9 +186,27 @@ impl Credentials {
             None => Err(Refusal::Address),
         };
         let peer = give_verdict(socket, verdict).await?;
+        socket.write_u32_le(format.0).await?;
+        socket.flush().await?;
         let [build, since] = frames::read_hello(socket, MAGIC).await?;
-        Ok((peer, Pedigree { build: Build(build), since: Epoch(since) }))
+        Ok(Dialler {
+            peer,
+            pedigree: Pedigree { build: Build(build), since: Epoch(since) },
+            format,
+        })
     }
+}
+
+/// Who is at the other end of a connection that was admitted.
+#[derive(Clone, Copy)]
+pub(super) struct Dialler {
+    pub peer: NodeId,
+    pub pedigree: Pedigree,
+    pub format: Format,
+}
+
+fn shared_format(word: u64) -> Option<Format> {
+    Formats::own().newest_shared_with(Formats::from_word(word))
 }
 
 async fn give_verdict<T: Copy>(

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_engine::Input;
-use ledgerline_protocol::{Message, NodeId, Pedigree};
+use ledgerline_protocol::Message;
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::handshake::{Refusal, blame_certificates};
+use super::handshake::{Dialler, Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
 use super::{Shared, frame};
 
@@ -88,10 +88,10 @@ impl Listener {
                 biased;
                 Some(_) = connections.join_next() => {}
                 Some(ended) = handshakes.join_next() => match ended {
-                    Ok((_, Ok((peer, socket)))) => {
-                        let task = connections.spawn(receive(socket, peer, shared.clone()));
+                    Ok((_, Ok((dialler, socket)))) => {
+                        let task = connections.spawn(receive(socket, dialler, shared.clone()));
                         let seats = || Seats::new(CONNECTIONS_PER_PEER);
-                        peers.entry(peer.0).or_insert_with(seats).take(task);
+                        peers.entry(dialler.peer).or_insert_with(seats).take(task);
                     }
                     Ok((from, Err(error))) => report(from, &error, &mut reported),
                     Err(_unseated) => {}
@@ -153,10 +153,7 @@ impl Seats {
     }
 }
 
-async fn admit(
-    socket: TcpStream,
-    shared: Arc<Shared>,
-) -> anyhow::Result<((NodeId, Pedigree), Socket)> {
+async fn admit(socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(Dialler, Socket)> {
     socket.set_nodelay(true)?;
     let admitted = async {
         let mut socket = shared.acceptor.secure(socket).await?;
@@ -179,13 +176,14 @@ fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refus
     }
 }
 
-async fn receive(socket: Socket, (peer, pedigree): (NodeId, Pedigree), shared: Arc<Shared>) {
+async fn receive(socket: Socket, dialler: Dialler, shared: Arc<Shared>) {
+    let peer = dialler.peer;
     shared.links[&peer].peer_is_up();
     let (reader, writer) = ledgerline_security::split(socket);
     let pulse = Pulse::raising(shared.bulletins.sign_of_life(peer));
     let Err(error) = tokio::select! {
         biased;
-        ended = read(reader, (peer, pedigree), &pulse, &shared) => ended,
+        ended = read(reader, dialler, &pulse, &shared) => ended,
         ended = send_heartbeats(writer, &pulse, shared.limits.heartbeat_interval) => ended,
     };
     shared.bulletins.note_hang_up(peer);
@@ -198,7 +196,7 @@ async fn receive(socket: Socket, (peer, pedigree): (NodeId, Pedigree), shared: A
 
 async fn read(
     socket: impl AsyncRead + Unpin,
-    (peer, pedigree): (NodeId, Pedigree),
+    Dialler { peer, pedigree, format }: Dialler,
     pulse: &Pulse,
     shared: &Shared,
 ) -> anyhow::Result<Infallible> {
@@ -208,7 +206,7 @@ async fn read(
     let hand_over = |input, bytes| shared.intake.hand_over(input, bytes, || pulse.heard());
     hand_over(Input::Connected(peer), 0).await;
     loop {
-        match frame::read(&mut socket, pulse).await? {
+        match frame::read(&mut socket, format, pulse).await? {
             Some((Message::Bulletin(bulletin), _)) => shared.bulletins.receive(peer, bulletin),
             Some((Message::Record(lane, record), _)) => {
                 _ = shared.bulletins.siblings_records.send((lane, record));

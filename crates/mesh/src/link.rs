@@ -12,6 +12,7 @@ use std::{io, mem};
 use anyhow::{Context, anyhow, ensure};
 use ledgerline_engine::Input;
 use ledgerline_protocol::{Message, Name, NodeId};
+use ledgerline_release::{Format, Formats};
 use ledgerline_security::frames::Frames;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -21,7 +22,7 @@ use tokio::time::timeout;
 
 use super::handshake::{Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
-use super::{MeshReport, Shared};
+use super::{MeshReport, Shared, frame};
 
 pub(super) const SILENT: &str = "it takes connections but does not answer; it may be paused";
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -46,6 +47,8 @@ struct Queue {
     /// Why there is no connection; `None` while there is one.
     problem: Option<String>,
     awaits_first_connection: bool,
+    /// That of `waiting`. Before the first connection it is a guess.
+    format: Format,
     waiting: Frames,
     /// The payloads in `waiting`. A slow peer asks again and again, and needs only one copy.
     waiting_names: BTreeSet<Name>,
@@ -58,6 +61,15 @@ impl Queue {
         self.waiting.bytes() + self.writing_bytes
     }
 
+    /// Notes a new connection. What was queued in another format is dropped, as any message may be.
+    fn open(&mut self, format: Format) {
+        if mem::replace(&mut self.format, format) != format {
+            self.waiting = Frames::default();
+            self.waiting_names.clear();
+        }
+        self.problem = None;
+    }
+
     fn has_room(&self, bound_bytes: usize) -> bool {
         (self.problem.is_none() || self.awaits_first_connection) && self.bytes() < bound_bytes
     }
@@ -66,8 +78,9 @@ impl Queue {
 impl Link {
     pub fn new(peer: NodeId, address: String, bound_bytes: usize) -> Link {
         let problem = Some(format!("{address}: not connected yet"));
-        let queue =
-            Mutex::new(Queue { problem, awaits_first_connection: true, ..Queue::default() });
+        let format = Formats::own().newest;
+        let queue = Queue { problem, awaits_first_connection: true, format, ..Queue::default() };
+        let queue = Mutex::new(queue);
         let (write_now, dial_now) = Default::default();
         Link { peer, address, bound_bytes, queue, write_now, dial_now }
     }
@@ -84,7 +97,7 @@ impl Link {
             return Ok(());
         }
         let was_empty = queue.waiting.bytes() == 0;
-        queue.waiting.push(|head| Ok(message.encode(head)))?;
+        frame::encode(message, queue.format, &mut queue.waiting)?;
         drop(queue);
         if was_empty {
             self.write_now.notify_one();
@@ -129,13 +142,14 @@ impl Link {
         let socket = dial(&self.address, interval * PATIENCE).await?;
         let introduced = async {
             let mut socket = shared.connector.secure(socket, &self.address).await?;
-            shared.credentials.introduce(&mut socket, self.peer).await.map(|()| socket)
+            let format = shared.credentials.introduce(&mut socket, self.peer).await?;
+            Ok((socket, format))
         };
-        let socket = timeout(interval * PATIENCE, introduced)
+        let (socket, format) = timeout(interval * PATIENCE, introduced)
             .await
             .map_err(|_| anyhow!(SILENT))?
             .map_err(blame_certificates)?;
-        self.queue.lock().problem = None;
+        self.queue.lock().open(format);
         tracing::debug!(peer = %self.peer, address = self.address, "connected to a peer");
         shared.inputs.send(Input::Connected(self.peer));
 

@@ -78,6 +78,8 @@ pub struct Candidacy {
     pub wants_name: bool,
     /// Whether it knows of another build, and so tells of its progress often.
     pub is_contested: bool,
+    /// Whether its node is about to stop, so that no build should count on it.
+    pub is_leaving: bool,
     /// Its build is known to match every lane's receipts after the first of these epochs, up to
     /// the second.
     pub agreed: (Epoch, Epoch),

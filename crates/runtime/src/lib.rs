@@ -30,6 +30,7 @@ pub mod status;
 pub mod stored_rows;
 mod switch;
 pub mod topics;
+pub mod upgrade;
 mod uptime;
 
 pub use driver::SlowEpochs;

@@ -75,9 +75,7 @@ pub(super) struct Owner {
 impl Owner {
     /// Describes this owner by what sets it apart from `other`.
     fn unlike(&self, other: &Owner) -> String {
-        if self.format != FORMAT {
-            format!("tables in format {}, which this binary cannot read", self.format)
-        } else if self.application != other.application {
+        if self.application != other.application {
             format!("the tables of the application `{}`", self.application)
         } else if self.ledger != other.ledger {
             format!("the tables of another ledger ({:016x})", self.ledger)
@@ -109,6 +107,12 @@ pub(super) struct Mark {
 struct Label {
     owner: Owner,
     mark: Option<Mark>,
+}
+
+/// What the label of every format has.
+#[derive(Deserialize)]
+struct AnyLabel {
+    owner: Owner,
 }
 
 pub(super) struct Folder {
@@ -233,6 +237,17 @@ impl Folder {
         let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
         if with_checksum(json) != bytes {
             return Err(self.corrupt("their label fails its checksum"));
+        }
+        // The tables are a cache, so those that another release has left are restored anew.
+        if let Ok(AnyLabel { owner }) = serde_json::from_slice(json)
+            && ![FORMAT, FORMAT_WITH_ROW_FILES].contains(&owner.format)
+            && (Owner { format: FORMAT, ..owner }) == self.owner
+        {
+            tracing::warn!(
+                "discarding the tables in {}, which have another format",
+                self.path.display()
+            );
+            return self.write_mark(None).map(|()| None);
         }
         let label = serde_json::from_slice::<Label>(json).map(|mut label| {
             if label.owner.format == FORMAT_WITH_ROW_FILES {

@@ -22,7 +22,7 @@ use ledgerline::Application;
 /// Serializable multi-key transactions over parallel event streams, with the Tallyway payments
 /// network built in.
 #[derive(Parser)]
-#[command(name = "ledgerline", version)]
+#[command(name = "ledgerline", version = ledgerline::version())]
 struct Arguments {
     /// Holds Tallyway as versions 1 to N, all with the same rules, to try `version activate`
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..100))]

@@ -71,6 +71,10 @@ struct Arguments {
     /// seed picks. No event may wait longer than 500 ms.
     #[arg(long, conflicts_with_all = ["flawed", "liveness", "backup", "change_log", "change_lanes"])]
     waits: bool,
+    /// Rolls the machines to a made-up next release, back and forward again, and finishes the upgrade.
+    /// With --waits, that is the planned change.
+    #[arg(long, conflicts_with_all = ["flawed", "liveness", "change_log"])]
+    upgrade: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

@@ -160,6 +160,24 @@ fn no_event_waits_half_a_second_while_a_zone_link_or_process_is_dead_slow_or_cut
 }
 
 #[test]
+fn every_promise_holds_while_two_releases_are_mixed_under_faults_and_the_upgrade_is_finished() {
+    let text = simulate(&["0..40", "--upgrade"]);
+    expect_paths(&text, &["upgrades finished"], 40);
+    expect_paths(&text, &["old binaries turned away"], 3);
+    let text = simulate(&["40..60", "--upgrade", "--native", "--backup"]);
+    expect_paths(&text, &["upgrades finished", "moments restored"], 10);
+}
+
+#[test]
+fn no_event_waits_half_a_second_while_a_release_goes_forward_back_and_forward() {
+    expect_paths(
+        &simulate(&["0..2", "--upgrade", "--waits"]),
+        &["loads timed", "upgrades finished"],
+        2,
+    );
+}
+
+#[test]
 fn an_idle_ledger_asks_its_store_hardly_anything() {
     let text = simulate(&["200..208", "--zones", "--native"]);
     expect_paths(&text, &["idle ledgers measured"], 1);

@@ -31,6 +31,7 @@ use bytes::Bytes;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files, Manifest};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::{Epoch, LaneId, Malformed};
+use ledgerline_release::Release;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -294,6 +295,7 @@ impl Follower {
             problem: problem.or(point.is_none().then(|| NO_POINT.into())),
             archive_seconds: self.settings.archive_for.as_secs(),
             archive_bytes: self.settings.archive_bytes,
+            release: Some(tokio::task::spawn_blocking(Release::own).await?),
         };
         // The ledger must go on archiving whatever lies beyond a fence.
         self.clearance().await;
@@ -315,7 +317,10 @@ impl Follower {
 
 fn is_lasting(error: &anyhow::Error) -> bool {
     error.is::<Malformed>()
-        || matches!(error.downcast_ref(), Some(CheckpointStoreError::Refused(_)))
+        || matches!(
+            error.downcast_ref(),
+            Some(CheckpointStoreError::Refused(_) | CheckpointStoreError::LaterFormat { .. })
+        )
 }
 
 impl Session {

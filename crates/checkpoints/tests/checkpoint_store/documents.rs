@@ -161,7 +161,7 @@ fn what_a_later_release_wrote_is_refused_and_never_mended() {
     let mut ledger = Ledger::in_folder(2, 7);
     let epoch = reconfigure(&mut ledger, proposal(1, TABLES));
     let store = &ledger.checkpoint_store;
-    wait(store.raise_format(1)).unwrap();
+    wait(store.raise_format(1, store.format())).unwrap();
     let own = wait(store.newest_manifest()).unwrap().lineage.stamp(epoch);
     let identities = IDENTITIES.map(|name| ledger.folder().join(name));
     for file in identities.into_iter().chain([last_in(&ledger, "manifests")]) {
@@ -171,7 +171,7 @@ fn what_a_later_release_wrote_is_refused_and_never_mended() {
         let error =
             wait(store.identity()).and_then(|_| wait(store.current_identity())).unwrap_err();
         assert!(!error.is_damage() && error.to_string().contains("a later release"), "{error}");
-        let _ = wait(store.raise_format(1));
+        let _ = wait(store.raise_format(1, store.format()));
         let _ = wait(store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes));
         assert_eq!(fs::read(&file).unwrap(), later);
         fs::write(&file, original).unwrap();
@@ -190,7 +190,7 @@ fn an_earlier_format_is_raised_for_good_and_nothing_else_changes() {
     files.iter().for_each(|file| rewrite_in_format(file, 2));
     wait(store.all_identities()).unwrap();
 
-    wait(store.raise_format(1)).unwrap();
+    wait(store.raise_format(1, store.format())).unwrap();
     assert_eq!(read(), raised);
     let own = wait(store.newest_manifest()).unwrap().lineage.stamp(epoch);
     for file in &files {

@@ -123,7 +123,7 @@ fn raising_the_format_copies_what_an_earlier_release_stored_once() {
     let envelope: BTreeMap<String, Box<RawValue>> =
         serde_json::from_slice(&fs::read(&identity).unwrap()).unwrap();
     fs::write(&identity, Files::encode(&envelope["content"])).unwrap();
-    wait(open_folder(ledger.folder()).raise_format(0)).unwrap();
+    wait(open_folder(ledger.folder()).raise_format(0, Default::default())).unwrap();
     assert_eq!(files_under(&copies), expected);
 }
 

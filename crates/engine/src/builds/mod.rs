@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A build that has a replica of every shard runs beside the named one, and is held to its receipts.
-//! It claims the name once the named build has lost a shard. Until it has so many replicas it cannot
+//! It claims the name once the named build has lost a shard, or is about to. Until it has so many replicas it cannot
 //! run by itself, so they shadow the named build. One that differs in any standing stops alone.
 //!
 //! Replicas of one build may start from different checkpoints, and the build may disagree with the
@@ -32,6 +32,8 @@ const SIBLING_SILENCE: Duration = Duration::from_millis(400);
 const GREETING: Duration = Duration::from_secs(2);
 /// It waits this long for those that restart along with it.
 const REGROUPING: Duration = Duration::from_secs(30);
+/// The named build puts checkpoints off for this long at most, while another one regroups.
+const LONGEST_TRUCE: Duration = Duration::from_secs(20);
 /// A claim stands for at least this long, in case two builds only cannot hear each other.
 const LEAST_TENURE: Duration = Duration::from_secs(1);
 /// A named build that lives and yet gives no receipt for this long may hang on an event.
@@ -52,6 +54,8 @@ pub(crate) struct Builds {
     done_elsewhere: Epoch,
     /// When the claim last changed hands, if it has since the start.
     claimed_at: Option<Duration>,
+    /// Since when another build has been [regrouping](Self::has_regrouping_rival).
+    truce_since: Option<Duration>,
     started_at: Duration,
     has_regrouped: bool,
 }
@@ -89,6 +93,7 @@ impl Builds {
             roster: Roster::new(setup),
             done_elsewhere: Epoch(if setup.layout.shards == 1 { u64::MAX } else { 0 }),
             claimed_at: None,
+            truce_since: None,
             started_at: now,
             has_regrouped: setup.issuer.has_regrouped,
         }
@@ -205,6 +210,7 @@ impl Builds {
         }
         self.candidacy.is_contested =
             !self.holds_claim() || self.roster.has_other_than(self.own.build, now);
+        self.truce_since = self.has_regrouping_rival(now).then(|| self.truce_since.unwrap_or(now));
         match self.candidacy.standing {
             Standing::Named => {}
             Standing::Shadowing => {
@@ -217,6 +223,35 @@ impl Builds {
             }
             _ => self.consider_a_bid(evidence, now),
         }
+    }
+
+    /// Whether checkpoints should wait. Another build's replicas can work together only from the same
+    /// one. If their starts took longer than the time between two, they would never find each other.
+    pub fn puts_off_checkpoints(&self, now: Duration) -> bool {
+        self.truce_since.is_some_and(|since| now < since + LONGEST_TRUCE)
+    }
+
+    /// Whether another build was last seen in every shard, and some of it is restarting or will have to.
+    /// That leaves out the time in which its shadows still wait for their checkpoint.
+    fn has_regrouping_rival(&self, now: Duration) -> bool {
+        let stays = |peer: &&Peer| !peer.candidacy.is_leaving;
+        let mut siblings = self.roster.siblings().flatten().filter(stays);
+        let Some(sibling) = siblings.find(|peer| peer.pedigree.build != self.own.build) else {
+            return false;
+        };
+        let is_rival = |peer: &&Peer| peer.pedigree.build == sibling.pedigree.build && stays(peer);
+        let is_shadow = |peer: &Peer| peer.candidacy.standing == Standing::Shadowing;
+        let (from, through) = sibling.candidacy.agreed;
+        let works_with_sibling = |peer: &Peer| {
+            let (their_from, their_through) = peer.candidacy.agreed;
+            is_rival(&peer) && their_from <= through && from <= their_through
+        };
+        let mut shards = self.roster.other_shards().peekable();
+        shards.peek().is_some()
+            && shards.all(|peers| peers.iter().flatten().any(|peer| is_rival(&peer)))
+            && !self.roster.live(now).filter(is_rival).any(is_shadow)
+            && !(self.roster.is_live(sibling, now)
+                && self.roster.is_in_every_other_shard(now, works_with_sibling))
     }
 
     /// Whether the name is surely another build's, as its own lanes or a live peer of that build show.
@@ -261,6 +296,7 @@ impl Builds {
         let claim = self.candidacy.claim;
         let may_be_named = |peer: &Option<Peer>| match peer {
             None => now < self.started_at + GREETING,
+            Some(it) if it.candidacy.is_leaving => false,
             Some(it) => it.pedigree.build == claim.build && now < it.heard_at + SIBLING_SILENCE,
         };
         let is_new = self.claimed_at.is_some_and(|at| now < at + LEAST_TENURE);
@@ -297,6 +333,7 @@ impl Builds {
         let may_come = |peer: &Option<Peer>| match peer {
             Some(peer) if runs(self.own.build, peer) => true,
             Some(peer) if peer.pedigree.build != self.own.build => false,
+            Some(peer) if peer.candidacy.is_leaving => false,
             Some(_) => self.has_regrouped && now < self.started_at + patience,
             None => now < self.started_at + patience,
         };

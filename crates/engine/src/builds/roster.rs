@@ -67,13 +67,14 @@ impl Roster {
         shards.filter(|(shard, _)| *shard != self.own.shard.0).map(|(_, peers)| peers)
     }
 
+    /// One that is leaving counts as gone, so that the name changes hands while it still works.
     pub fn is_live(&self, peer: &Peer, now: Duration) -> bool {
         let patience = if peer.candidacy.is_contested {
             BEAT * BEATS_MISSED
         } else {
             self.progress_interval * TURNS_MISSED
         };
-        now < peer.heard_at + patience * self.rounds
+        now < peer.heard_at + patience * self.rounds && !peer.candidacy.is_leaving
     }
 
     pub fn live(&self, now: Duration) -> impl Iterator<Item = &Peer> {

@@ -92,6 +92,7 @@ impl Replica {
             builds: Builds::new(&setup, done, claim, now),
             setup: Arc::new(setup),
             now,
+            format: Default::default(),
             calendar: None,
             surely_come: Default::default(),
             awaits_calendar: false,
@@ -404,6 +405,10 @@ impl Replica {
             backpressure_on_reads: self.log_is_full
                 || unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
+            puts_off_checkpoints: context.builds.puts_off_checkpoints(context.now)
+                && unsaved_bytes <= most / 2
+                && !self.log_is_full
+                && self.leavers.nodes().next().is_none(),
             ends_configuration: self.ends_configuration,
             hold: self.leavers.hold(),
         }

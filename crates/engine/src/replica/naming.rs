@@ -56,6 +56,8 @@ impl Replica {
             reached_end: receipts.clone().all(|it| it.reached_end),
             receipt_wait: missed_since.map_or(Duration::ZERO, |since| context.now - since),
         };
+        let is_leaving = self.leavers.nodes().any(|node| node == context.setup.node);
+        context.builds.candidacy.is_leaving = is_leaving;
         let was_shadowing = context.builds.is_shadowing();
         context.builds.review(&evidence, context.now);
         if let Some(reason) = &context.setup.issuer.refusal

@@ -72,6 +72,7 @@ impl Replica {
                 context.calendar = time.as_ref().map(|time| *time.end());
                 context.surely_come = time.map_or(context.surely_come, |time| *time.start());
             }
+            Input::Format(format) => context.format = format,
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {
@@ -105,6 +106,7 @@ impl Replica {
             Input::Leave(hold) => {
                 self.leavers.note(context.setup.node, hold, context.now);
                 context.tell_everyone(Message::Leaving(hold));
+                self.review_build();
             }
             Input::EndConfiguration => {
                 let sequencer = context.layout().sequencer_of(LaneId(0));

@@ -65,6 +65,8 @@ pub(crate) struct Pace {
     pub finished: Epoch,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
     pub checkpoint_wanted: Epoch,
+    /// No other checkpoint should begin just now.
+    pub puts_off_checkpoints: bool,
     /// A checkpoint is wanted at once, as the last of this configuration.
     pub ends_configuration: bool,
     /// What a stopping node wants held back.
@@ -398,7 +400,8 @@ impl Sequencer {
         let saved = if pace.ends_configuration { context.complete } else { pace.saved };
         let unfinished =
             last > saved || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
-        if self.lane != LaneId(0) || unfinished {
+        let is_put_off = pace.puts_off_checkpoints && !pace.ends_configuration;
+        if self.lane != LaneId(0) || unfinished || is_put_off {
             None
         } else if pace.ends_configuration || pace.checkpoint_wanted > last {
             Some(context.now)
@@ -417,6 +420,7 @@ impl Sequencer {
             _ => Boundary::None,
         };
         let header = Header {
+            format: context.format,
             configuration: context.setup.configuration,
             lane: self.lane,
             epoch,

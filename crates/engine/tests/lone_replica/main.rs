@@ -22,8 +22,8 @@ use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
-    Call, CallId, CallKind, Finished, Guard, Input, Job, LogCommand, Output, Replica, RestoredKeys,
-    Ruling, Setup, Trace,
+    Call, CallId, CallKind, Finished, Guard, Input, Job, LogCommand, MeshCommand, Output, Replica,
+    RestoredKeys, Ruling, Setup, Trace,
 };
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
@@ -31,6 +31,7 @@ use ledgerline_protocol::{
     Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipts,
     Settings, ShardId,
 };
+use ledgerline_release::Format;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -116,11 +117,16 @@ struct Bench {
     turn: Option<Job>,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
+    /// The batches that it has cut itself. They never reach its log.
+    appended: Vec<Bytes>,
     /// Whether its batches have the version before this release's.
     logs_old_batches: bool,
     /// Those of its next batch.
     time: LedgerTime,
     calendar: CalendarTime,
+    format: Format,
+    /// What it has asked of the mesh.
+    mesh: Vec<MeshCommand>,
     done: Vec<Trace>,
     published: Vec<ledgerline_protocol::Results>,
 }
@@ -155,9 +161,12 @@ impl Bench {
             delays_turn: false,
             turn: None,
             receipts: Vec::new(),
+            appended: Vec::new(),
             logs_old_batches: false,
             time: LedgerTime::START,
             calendar: CalendarTime(0),
+            format: Format::default(),
+            mesh: Vec::new(),
             done: Vec::new(),
             published: Vec::new(),
         }
@@ -167,6 +176,7 @@ impl Bench {
     fn order(&mut self, lane: u16, boundary: Boundary, events: &[Value]) {
         let (epoch, follows, offset) = self.heads[usize::from(lane)];
         let header = Header {
+            format: self.format,
             configuration: 0,
             lane: LaneId(lane),
             epoch: epoch.next(),
@@ -229,9 +239,11 @@ impl Bench {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }
+                    Output::Log(LogCommand::Append { batch, .. }) => self.appended.push(batch),
                     Output::Log(LogCommand::Publish { results, .. }) => {
                         self.published.extend(results)
                     }
+                    Output::Mesh(command) => self.mesh.push(command),
                     Output::Done(trace) => self.done.push(trace),
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}

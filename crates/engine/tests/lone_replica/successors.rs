@@ -1,6 +1,6 @@
 //! A build takes over from one that had run far beyond an epoch whose receipt never reached the log.
 
-use ledgerline_protocol::Build;
+use ledgerline_protocol::{Build, Candidacy, Message, Pedigree, Progress};
 
 use super::*;
 
@@ -39,4 +39,38 @@ fn a_build_takes_over_though_it_has_less_room_to_run_ahead_than_the_last_one() {
         done_by_successor(|it| it.ahead_bytes = 1),
     ];
     assert_eq!(done, [Epoch(EPOCHS); 3]);
+}
+
+/// When the named build's lane 0 begins a checkpoint that is wanted from the start. Another build runs in both
+/// shards, from the checkpoints that `starts` gives for each second.
+fn checkpoint_begins_at(starts: impl Fn(u64) -> [u64; 2]) -> u64 {
+    let mut named =
+        Bench::new(1, &[], |setup| setup.layout = Layout::new(&setup.application, 2, 2, 1));
+    for tenths in 0..300 {
+        named.now = Duration::from_millis(100 * tenths);
+        for (shard, since) in (0..).zip(starts(tenths / 10).map(Epoch)) {
+            let candidacy = Candidacy { agreed: (since, since), ..Candidacy::default() };
+            let progress =
+                Progress { candidacy, unsaved_limit_bytes: u64::MAX, ..Progress::default() };
+            let (node, pedigree) =
+                (NodeId { shard: ShardId(shard), replica: 1 }, Pedigree { build: Build(2), since });
+            named.give(Input::Peer(node, pedigree, Message::Progress(progress)));
+        }
+        if tenths == 0 {
+            named.give(Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true });
+        }
+        named.give(Input::WantCheckpoint(Epoch(1)));
+        if let Some(record) = named.appended.first() {
+            assert!(Batch::decode(1, record).unwrap().unwrap().header.boundary.is_checkpoint());
+            return tenths / 10;
+        }
+    }
+    panic!("no checkpoint has begun");
+}
+
+#[test]
+fn checkpoints_wait_for_a_while_until_another_builds_replicas_have_started_from_the_same_one() {
+    assert_eq!(checkpoint_begins_at(|_| [2, 2]), 0);
+    assert_eq!(checkpoint_begins_at(|second| [if second < 7 { 1 } else { 2 }, 2]), 7);
+    assert_eq!(checkpoint_begins_at(|_| [1, 2]), 20);
 }

@@ -27,6 +27,7 @@ mod snapshot;
 mod status;
 mod stored_sql;
 mod topics;
+mod upgrade;
 mod zones;
 
 use std::sync::Arc;
@@ -103,6 +104,9 @@ pub enum Command {
     /// Switches a running ledger to a later version of its application.
     #[command(subcommand)]
     Version(reconfiguration::Version),
+    /// Guides a running ledger to this release of Ledgerline, with no stop.
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     /// Gets a ledger past an event on which its application hangs or crashes.
     #[command(subcommand)]
     Poison(poison::Poison),
@@ -122,7 +126,8 @@ impl Command {
             | Self::Proxy(_)
             | Self::RejectSchemas(_)
             | Self::Results(_)
-            | Self::Status(_) => false,
+            | Self::Status(_)
+            | Self::Upgrade(_) => false,
             _ => true,
         }
     }
@@ -163,6 +168,7 @@ impl Command {
             Self::Settings(command) => command.run(&application).await,
             Self::Zones(command) => command.run(&application).await,
             Self::Version(command) => command.run(application).await,
+            Self::Upgrade(command) => command.run().await,
             Self::Sink(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }

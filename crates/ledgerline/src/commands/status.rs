@@ -1,5 +1,6 @@
 //! `status`: the progress, lag and health of every node, as each of them tells it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -77,6 +78,7 @@ fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
         text += TIMES_LEGEND;
     }
     text.extend(overview.zones.iter().map(|zone| format!("{zone}.\n")));
+    text.extend(release_lines(overview));
     text.extend(backup_lines(overview));
     text.extend(sink_lines(overview));
     let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
@@ -97,6 +99,24 @@ fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
         Flow::Partial(reason) => format!("Results do not all flow: {reason}.\n"),
         Flow::Stopped(reason) => format!("Results do not flow: {reason}.\n"),
     }
+}
+
+/// Each build that some process runs. They are named only if they differ.
+fn release_lines(overview: &Overview) -> impl Iterator<Item = String> {
+    let nodes = overview.nodes.iter().flat_map(|node| &node.status);
+    let nodes = nodes.map(|status| (&status.name, &status.release));
+    let servers = overview.log_servers.iter().map(|server| (&server.name, &server.release));
+    let mut releases = BTreeMap::<_, Vec<&str>>::new();
+    for (name, release) in nodes.chain(servers) {
+        if let Some(release) = release {
+            releases.entry(release.to_string()).or_default().push(name);
+        }
+    }
+    let are_alike = releases.len() == 1;
+    releases.into_iter().map(move |(release, names)| match are_alike {
+        true => format!("The release is {release}.\n"),
+        false => format!("The release is {release} on {}.\n", names.join(", ")),
+    })
 }
 
 /// Each backup, as the node with the newest report of it tells it.

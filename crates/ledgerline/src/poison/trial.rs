@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::identity::SqlFile;
-use ledgerline_runtime::poison::{self, Exhibit};
+use ledgerline_runtime::poison::Exhibit;
 use ledgerline_support::STACK_BYTES;
 use serde::{Deserialize, Serialize};
 use signal_hook::low_level::exit;
@@ -84,7 +84,7 @@ struct Trial {
 
 impl Trial {
     async fn begin(order: &Order) -> Result<Trial> {
-        let mut command = Command::new(poison::executable()?);
+        let mut command = Command::new(ledgerline_release::executable()?);
         command.args(["poison", "try"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let child = command.kill_on_drop(true).spawn();
         let mut child = child.context("cannot start a process for the trial")?;

@@ -9,6 +9,7 @@ use anyhow::{Error, Result};
 use ledgerline_backup::now_ms;
 use ledgerline_checkpoints::{CheckpointStore, SinkReport};
 use ledgerline_config::Config;
+use ledgerline_release::Release;
 use ledgerline_runtime::backup::prompt_nodes;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -23,7 +24,9 @@ pub(crate) struct Reporter(Mutex<SinkReport>);
 
 impl Reporter {
     pub fn new(name: String) -> Reporter {
-        Reporter(Mutex::new(SinkReport { name, current_to_ms: now_ms(), ..Default::default() }))
+        let release = Some(Release::own());
+        let report = SinkReport { name, current_to_ms: now_ms(), release, ..Default::default() };
+        Reporter(Mutex::new(report))
     }
 
     /// Notes what the schema holds.

@@ -99,6 +99,9 @@ macro_rules! tests {
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| ["--config", "--dir", "--from"].contains(&&*argument)) {
+        if builds::is_build(rollouts::FLAWED_RELEASE) {
+            ledgerline_upgrades::become_next_release();
+        }
         if std::env::args().any(|argument| argument == upgrades::PROPOSE) {
             upgrades::exit_at_proposal(application());
         }
@@ -134,6 +137,7 @@ fn main() -> ExitCode {
         rollouts::changed_logic_is_refused_after_the_node_that_saw_the_event_has_left,
         replay::changed_logic_takes_an_idle_ledger_over_only_on_the_operators_word,
         rollouts::a_hotfix_is_rolled_back_under_load,
+        rollouts::a_release_that_gives_other_results_answers_nothing_and_leaves_the_way_back,
         timers::a_hotfix_and_its_rollback_take_over_while_timers_fire,
         timers::overdue_timers_of_two_streams_fire_earliest_first,
         upgrades::a_build_that_stores_a_column_in_another_form_is_refused,

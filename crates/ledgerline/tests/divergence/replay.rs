@@ -40,7 +40,14 @@ impl Event for Add {
         let edit = fs::read_to_string(&self.edit).unwrap_or_default();
         let value = transaction.get(MARKS, &KEY).map_or(0, |it| it.value) + 1;
         transaction.put(MARKS, &KEY, &Mark { value: value + u32::from(edit == "row") });
-        Ok(Mark { value: value + u32::from(edit == "result" || is_build(HOTFIX)) })
+        Ok(Mark {
+            value: value
+                + u32::from(
+                    edit == "result"
+                        || is_build(HOTFIX)
+                        || is_build(crate::rollouts::FLAWED_RELEASE),
+                ),
+        })
     }
 }
 

@@ -17,6 +17,8 @@ use crate::replay::{
 };
 
 const DISAGREES: &str = "this build disagrees with the ledger";
+/// The next release of Ledgerline, under which events have other results.
+pub(crate) const FLAWED_RELEASE: &str = "flawed-release";
 pub(crate) const STOP_PATIENCE: Duration = Duration::from_secs(15);
 
 /// A cluster whose nodes can each be started from a copy of this executable.
@@ -178,6 +180,26 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
         cluster.ledger.start();
         assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2], "{name}");
     }
+}
+
+pub fn a_release_that_gives_other_results_answers_nothing_and_leaves_the_way_back() {
+    let cluster = Cluster::start(2, 2);
+    let expect_no_finish = || {
+        let mut finish = Command::new(cluster.binary(FLAWED_RELEASE));
+        finish.args(["upgrade", "finish", "--config"]).arg(cluster.path("ledgerline.toml"));
+        let said = String::from_utf8(finish.output().unwrap().stderr).unwrap();
+        assert!(said.contains("nothing was changed"), "{said}");
+    };
+    let number = cluster.add_until_refused(cluster.deploy(1, FLAWED_RELEASE), 0);
+    expect_no_finish();
+
+    cluster.ledger.kill_nodes();
+    let all = Vec::from_iter((0..4).map(|node| cluster.deploy(node, FLAWED_RELEASE)));
+    wait_until("the release exits", || all.iter().any(|node| node.says(DISAGREES)));
+    expect_no_finish();
+    drop(all);
+    cluster.ledger.start();
+    (1..number + 3).for_each(|number| assert_eq!(cluster.add(number), number));
 }
 
 pub fn a_build_that_was_refused_takes_over_only_on_the_operators_word() {

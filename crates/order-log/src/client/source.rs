@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::RETRY_PAUSE;
 use crate::ReadError;
-use crate::wire::handshake::FOR_REQUESTS;
+use crate::wire::handshake::{FOR_REQUESTS, Welcome};
 use crate::wire::{Batch, Peers, Request, Response, frame};
 
 /// A subscription that is silent for this long is dead, since a server sends something every
@@ -49,13 +49,14 @@ impl Source {
         let heard_at = Arc::new(Mutex::new(Instant::now()));
         let (name, noted) = (name.to_owned(), heard_at.clone());
         let task = tokio::spawn(async move {
-            if let Ok((socket, _)) = dial.await {
+            if let Ok((socket, Welcome { format, .. })) = dial.await {
                 let (reader, mut writer) = split(socket);
                 let mut reader = BufReader::new(reader);
                 let pull = async {
                     loop {
-                        let read =
-                            frame::read_heeding(&mut reader, || *noted.lock() = Instant::now());
+                        let read = frame::read_heeding(&mut reader, format, || {
+                            *noted.lock() = Instant::now()
+                        });
                         let event = match timeout(DEAD_AFTER, read).await {
                             Ok(Ok(Response::Batch(batch))) => Event::Batch(batch),
                             Ok(Ok(Response::Unreadable(failure))) => Event::Unreadable(failure),
@@ -66,8 +67,10 @@ impl Source {
                 };
                 // A server that has hung up may have said why, so only reading ends the subscription.
                 let ask = async {
-                    _ = frame::write_queue(&mut writer, &mut queued, |request| (0u64, request))
-                        .await;
+                    _ = frame::write_queue(&mut writer, format, &mut queued, |request| {
+                        (0u64, request)
+                    })
+                    .await;
                     std::future::pending().await
                 };
                 tokio::select! {

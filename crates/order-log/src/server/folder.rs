@@ -5,17 +5,19 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
+use ledgerline_release::{Format, Formats};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::{Settings, Tuning};
 use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
-/// Covers every file in the folder.
+/// Covers every file in the folder, in [`Format::FIRST`]. Each later format of the ledger has the next.
 const FORMAT: u32 = 6;
-/// Later formats only add to these: 4 the lanes' labels, 5 the records' salts, and 6 the shared log.
+/// Later formats only add to this one: 4 the lanes' labels, 5 the records' salts, and 6 the shared log.
 /// Earlier releases would overlook those or take them for damage, and so must be kept out.
-const OLDER_FORMATS: [u32; 3] = [3, 4, 5];
+const OLDEST_FORMAT: u32 = 3;
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// A file that reserves disk space. It is deleted when something else has filled the disk, because
@@ -36,6 +38,9 @@ pub(super) enum Room {
 
 pub(super) struct Folder {
     pub path: PathBuf,
+    /// The server and its ledger, as the `owner` file names them.
+    name: String,
+    format: Mutex<Format>,
     room: AtomicU8,
     free_bytes: AtomicU64,
     lock: File,
@@ -54,19 +59,29 @@ impl Folder {
             )),
         })?;
         let (room, free_bytes) = (AtomicU8::new(Room::Plenty as u8), AtomicU64::new(0));
-        let folder = Folder { path: path.clone(), room, free_bytes, lock };
-        let owner_in = |format| {
-            format!(
-                "log server {} of ledger {:016x} in format {format}",
-                config.name, config.ledger
-            )
+        let name = format!("log server {} of ledger {:016x}", config.name, config.ledger);
+        let format = Mutex::default();
+        let folder = Folder { path: path.clone(), name, format, room, free_bytes, lock };
+        let owner = folder.owner_in(folder.format());
+        let Some(found) = folder.owner().map_err(disk)? else {
+            return folder.claim(&owner).map_err(disk).map(|()| folder);
         };
-        let (owner, older) = (owner_in(FORMAT), OLDER_FORMATS.map(owner_in));
-        match folder.owner().map_err(disk)? {
-            None => folder.claim(&owner).map_err(disk)?,
-            Some(found) if found == owner => {}
-            Some(found) if older.contains(&found) => folder.upgrade(&owner).map_err(disk)?,
-            Some(found) => {
+        let number = found.strip_prefix(&format!("{} in format ", folder.name));
+        match number.and_then(|number| number.parse::<u32>().ok()) {
+            Some(number) if (OLDEST_FORMAT..number_of(folder.format())).contains(&number) => {
+                folder.upgrade(&owner).map_err(disk)?;
+            }
+            Some(number @ FORMAT..) => {
+                let format = Format(Format::FIRST.0.saturating_add(number - FORMAT));
+                if !Formats::own().contains(format) {
+                    return Err(Error::Invalid(format!(
+                        "{shown} belongs to a ledger in format {format}; a later release has used \
+                         this ledger, so run that release or a newer one"
+                    )));
+                }
+                *folder.format.lock() = format;
+            }
+            _ => {
                 return Err(Error::Invalid(format!(
                     "{shown} belongs to {found}, and this is {owner}; check the name, the \
                      configuration and the release, or give this server an empty folder"
@@ -74,6 +89,24 @@ impl Folder {
             }
         }
         Ok(folder)
+    }
+
+    fn owner_in(&self, format: Format) -> String {
+        format!("{} in format {}", self.name, number_of(format))
+    }
+
+    /// The ledger's format, as far as this folder records it.
+    pub fn format(&self) -> Format {
+        *self.format.lock()
+    }
+
+    /// Records this format at least, which keeps earlier releases out. It blocks.
+    pub fn raise_format(&self, format: Format) -> io::Result<()> {
+        if format > self.format() {
+            self.upgrade(&self.owner_in(format))?;
+            *self.format.lock() = format;
+        }
+        Ok(())
     }
 
     /// Whose the folder is, unless that is not written there, or is damaged.
@@ -174,4 +207,8 @@ impl Folder {
 
 fn with_checksum(line: &str) -> String {
     format!("{line}\n{:016x}\n", xxh3_64(line.as_bytes()))
+}
+
+fn number_of(format: Format) -> u32 {
+    FORMAT + format.steps()
 }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_release::Format;
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers, move_to};
 use tokio::io::AsyncReadExt;
@@ -49,7 +50,8 @@ pub(super) async fn listen(shared: Arc<Shared>, listener: std::net::TcpListener)
 
 async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr, places: Arc<Semaphore>) {
     let greeted = timeout(HANDSHAKE_TIMEOUT, greet(&shared, stream)).await;
-    let (mut socket, purpose) = match greeted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+    let (mut socket, purpose, format) = match greeted.unwrap_or_else(|elapsed| Err(elapsed.into()))
+    {
         Ok(greeted) => greeted,
         Err(error) => return tracing::debug!("turned {from} away: {error}"),
     };
@@ -65,14 +67,14 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr, places:
     }
     let server = shared.clone();
     runtime.spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
-        if let Err(error) = serve::converse(&server, socket, purpose).await {
+        if let Err(error) = serve::converse(&server, socket, purpose, format).await {
             tracing::debug!("the connection from {from} ended: {error}");
         }
         drop(place);
     }));
 }
 
-async fn greet(shared: &Shared, mut stream: TcpStream) -> io::Result<(Socket, u8)> {
+async fn greet(shared: &Shared, mut stream: TcpStream) -> io::Result<(Socket, u8, Format)> {
     let (config, purpose) = (&shared.config, stream.read_u8().await?);
     if ![FOR_HEARTBEATS, FOR_REQUESTS].contains(&purpose) {
         return Err(invalid("it does not speak the order log's protocol"));
@@ -81,6 +83,6 @@ async fn greet(shared: &Shared, mut stream: TcpStream) -> io::Result<(Socket, u8
     // Without this, a connection from a machine that lost power would hold its place for ever.
     rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
     let mut socket = config.tls.acceptor.secure(stream).await?;
-    handshake::admit(&mut socket, config.ledger, &config.name, shared.process).await?;
-    Ok((socket, purpose))
+    let format = handshake::admit(&mut socket, config.ledger, &config.name, shared.process).await?;
+    Ok((socket, purpose, format))
 }

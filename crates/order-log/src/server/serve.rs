@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use ledgerline_release::Format;
 use ledgerline_security::{Socket, split};
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
@@ -42,46 +43,55 @@ type Answer = Result<Response, String>;
 type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
 
 /// Serves a connection that has been admitted.
-pub(super) async fn converse(shared: &Arc<Shared>, socket: Socket, purpose: u8) -> io::Result<()> {
+pub(super) async fn converse(
+    shared: &Arc<Shared>,
+    socket: Socket,
+    purpose: u8,
+    format: Format,
+) -> io::Result<()> {
     let (reader, mut writer) = split(socket);
     let mut reader = BufReader::new(reader);
     if purpose == FOR_HEARTBEATS {
-        while let (number, Request::Heartbeat) = frame::read::<(u64, Request)>(&mut reader).await? {
-            frame::write(&mut writer, &(number, Response::Pulse(shared.pulse()))).await?;
+        while let (number, Request::Heartbeat) =
+            frame::read::<(u64, Request)>(&mut reader, format).await?
+        {
+            frame::write(&mut writer, format, &(number, Response::Pulse(shared.pulse()))).await?;
         }
         return Ok(());
     }
 
-    let first = frame::read(&mut reader).await?;
+    let first = frame::read(&mut reader, format).await?;
     if let (_, request @ Request::Read { lane, .. }) = first {
         let Some(copy) = shared.copy(lane).filter(|copy| copy.raft().is_some()) else {
-            return frame::write(&mut writer, &Response::Refused(not_held(shared, lane))).await;
+            return frame::write(&mut writer, format, &Response::Refused(not_held(shared, lane)))
+                .await;
         };
         let requests = watch::Sender::new(request);
         let listen = async {
             while let (_, request @ Request::Read { .. }) =
-                frame::read::<(u64, _)>(&mut reader).await?
+                frame::read::<(u64, _)>(&mut reader, format).await?
             {
                 requests.send_replace(request);
             }
             Ok(())
         };
         return tokio::select! {
-            ended = subscription::serve(shared, &copy, &mut writer, requests.subscribe()) => ended,
+            ended = subscription::serve(shared, &copy, &mut writer, format, requests.subscribe()) => ended,
             () = copy.retired.cancelled() => Ok(()),
             ended = listen => ended,
         };
     }
     let (answers, mut queue) = mpsc::unbounded_channel();
     tokio::select! {
-        ended = take_requests(shared, &mut reader, first, &answers) => ended,
-        ended = frame::write_queue(&mut writer, &mut queue, |(n, answer, _)| (n, answer)) => ended,
+        ended = take_requests(shared, &mut reader, format, first, &answers) => ended,
+        ended = frame::write_queue(&mut writer, format, &mut queue, |(n, answer, _)| (n, answer)) => ended,
     }
 }
 
 async fn take_requests(
     shared: &Arc<Shared>,
     reader: &mut (impl AsyncRead + Unpin),
+    format: Format,
     first: (u64, Request),
     answers: &Answers,
 ) -> io::Result<()> {
@@ -107,7 +117,7 @@ async fn take_requests(
         if futures::poll!(unconstrained(&mut answering)).is_pending() {
             shared.spawn(answering);
         }
-        (number, request) = frame::read(reader).await?;
+        (number, request) = frame::read(reader, format).await?;
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use ledgerline_release::Format;
 use openraft::ReadPolicy;
 use tokio::io::AsyncWrite;
 use tokio::sync::watch;
@@ -22,11 +23,12 @@ pub(super) async fn serve(
     shared: &Shared,
     copy: &LaneCopy,
     writer: &mut (impl AsyncWrite + Unpin),
+    format: Format,
     mut requests: watch::Receiver<Request>,
 ) -> io::Result<()> {
     loop {
-        if let Some(error) = push(shared, copy, writer, &mut requests).await? {
-            return frame::write(writer, &Response::Unreadable(error)).await;
+        if let Some(error) = push(shared, copy, writer, format, &mut requests).await? {
+            return frame::write(writer, format, &Response::Unreadable(error)).await;
         }
     }
 }
@@ -36,6 +38,7 @@ async fn push(
     shared: &Shared,
     copy: &LaneCopy,
     writer: &mut (impl AsyncWrite + Unpin),
+    format: Format,
     requests: &mut watch::Receiver<Request>,
 ) -> io::Result<Option<ReadError>> {
     let Request::Read { from, seen, is_brief, .. } = *requests.borrow_and_update() else {
@@ -70,7 +73,7 @@ async fn push(
         let at_end = is_current(shared, copy) && next.max(start) == copy.committed();
         if !entries.is_empty() || (at_end && !was_at_end) || sent_at.elapsed() >= KEEP_ALIVE {
             let batch = Batch { records, origin, start: sent_to, end: next, at_end };
-            frame::write(writer, &Response::Batch(batch)).await?;
+            frame::write(writer, format, &Response::Batch(batch)).await?;
             (was_at_end, sent_at) = (at_end, Instant::now());
         }
         if entries.is_empty() || next >= end {

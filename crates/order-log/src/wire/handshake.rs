@@ -1,12 +1,14 @@
 //! The first bytes on a connection.
 //!
 //! The dialler sends one plain byte that says whether the connection is for heartbeats, which
-//! have a thread of their own. Under TLS it then says whom it expects, and the server gives a
-//! verdict. A refusal reveals nothing about the server.
+//! have a thread of their own. Under TLS it then says which formats it knows and whom it expects,
+//! and the server gives a verdict. A refusal reveals nothing about the server. Every release starts
+//! with a hello of this shape.
 
 use std::io;
 use std::time::Duration;
 
+use ledgerline_release::{Format, Formats};
 use ledgerline_security::frames::{self, invalid};
 use ledgerline_security::{Connector, Socket, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -24,14 +26,12 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAGIC: [u8; 8] = *b"LDGRRAFT";
-/// Covers the frames and the messages in them. Every version starts with a hello of this shape.
-const VERSION: u64 = 8;
-const WELCOME: u64 = 0;
+const WELCOME: u32 = 0;
 
 /// The verdicts from 1 up, in the order of the hello's words.
 const REFUSALS: [&str; 3] = [
     "it speaks another version of the order log's protocol; \
-     run the same release of Ledgerline on every machine",
+     only consecutive releases of Ledgerline work together, see docs/how-to/upgrade.md",
     "it belongs to another ledger; give each ledger log servers and addresses of its own",
     "a log server with another name listens there; \
      list the same names and addresses on every machine",
@@ -41,20 +41,29 @@ const NO_LOG_SERVER: &str = "what listens there is no Ledgerline log server, or 
 const CERTIFICATES: &str = "give nodes and log servers [security.mesh] with the same `ca`, and a \
     certificate from it that names the machine's host and serves both clients and servers";
 
-/// The magic, the verdict, and after a welcome a number that is unique to the server's process.
+/// The magic, the verdict, and the process of a [`Welcome`], whose format is the verdict's upper half.
 type Verdict = [[u8; 8]; 3];
 
-fn hello(ledger: u64, name: &str) -> [u64; 3] {
-    [VERSION, ledger, xxh3_64(name.as_bytes())]
+/// What a server tells a dialler that it admits.
+#[derive(Clone, Copy)]
+pub(crate) struct Welcome {
+    /// A number that is unique to the server's process.
+    pub process: u64,
+    /// The newest that both know, which the connection then has.
+    pub format: Format,
 }
 
-/// Connects to a server. Also gives the number of its process.
+fn hello(ledger: u64, name: &str) -> [u64; 3] {
+    [Formats::own().to_word(), ledger, xxh3_64(name.as_bytes())]
+}
+
+/// Connects to a server.
 pub(crate) async fn dial(
     connector: &Connector,
     ledger: u64,
     server: &Member,
     purpose: u8,
-) -> Result<(Socket, u64), Failure> {
+) -> Result<(Socket, Welcome), Failure> {
     let greet = async {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&server.address)).await??;
         stream.set_nodelay(true)?;
@@ -66,10 +75,17 @@ pub(crate) async fn dial(
         io::Result::Ok((socket, verdict))
     };
     let refusal = match timeout(HANDSHAKE_TIMEOUT, greet).await.unwrap_or_else(|e| Err(e.into())) {
-        Ok((socket, [MAGIC, verdict, process])) => match u64::from_le_bytes(verdict) {
-            WELCOME => return Ok((socket, u64::from_le_bytes(process))),
-            code => REFUSALS.get(code as usize - 1).unwrap_or(&NO_LOG_SERVER).to_string(),
-        },
+        Ok((socket, [MAGIC, verdict, process])) => {
+            let [verdict, process] = [verdict, process].map(u64::from_le_bytes);
+            let format = Format((verdict >> 32) as u32);
+            match verdict as u32 {
+                WELCOME if Formats::own().contains(format) => {
+                    return Ok((socket, Welcome { process, format }));
+                }
+                WELCOME => REFUSALS[0].to_owned(),
+                code => REFUSALS.get(code as usize - 1).unwrap_or(&NO_LOG_SERVER).to_string(),
+            }
+        }
         Ok(_) => NO_LOG_SERVER.to_owned(),
         Err(error) if is_tls_failure(&error) => format!("TLS failed ({error}); {CERTIFICATES}"),
         Err(error) => return Err(Failure::unreachable(server, &error)),
@@ -80,17 +96,22 @@ pub(crate) async fn dial(
     )))
 }
 
-/// Hears a dialler out, and fails if it was turned away.
+/// Hears a dialler out, and returns the connection's format. It fails if the dialler was turned away.
 pub(crate) async fn admit(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ledger: u64,
     name: &str,
     process: u64,
-) -> io::Result<()> {
+) -> io::Result<Format> {
     let (heard, expected) = (frames::read_hello::<3>(socket, MAGIC).await?, hello(ledger, name));
-    let wrong = (1..=3).find(|&word| heard[word - 1] != expected[word - 1]);
-    let [verdict, process] = wrong.map_or([WELCOME, process], |word| [word as u64, 0]);
+    let shared = Formats::own().newest_shared_with(Formats::from_word(heard[0]));
+    let wrong = (1..3).find(|&word| heard[word] != expected[word]);
+    let judged = shared.ok_or(0).and_then(|format| wrong.map_or(Ok(format), Err));
+    let [verdict, process] = match judged {
+        Ok(format) => [u64::from(format.0) << 32 | u64::from(WELCOME), process],
+        Err(word) => [word as u64 + 1, 0],
+    };
     socket.write_all([MAGIC, verdict.to_le_bytes(), process.to_le_bytes()].as_flattened()).await?;
     socket.flush().await?;
-    wrong.map_or(Ok(()), |word| Err(invalid(format!("it was told: {}", REFUSALS[word - 1]))))
+    judged.map_err(|word| invalid(format!("it was told: {}", REFUSALS[word])))
 }

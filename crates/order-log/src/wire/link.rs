@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_release::Format;
 use ledgerline_security::{Connector, Socket, split};
 use parking_lot::Mutex;
 use tokio::io::BufReader;
@@ -12,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::handshake::Welcome;
 use super::{Request, Response, frame, handshake};
 use crate::{Lane, Member};
 
@@ -123,7 +125,7 @@ impl Peers {
         &self,
         server: Member,
         purpose: u8,
-    ) -> impl Future<Output = Result<(Socket, u64), Failure>> + use<> {
+    ) -> impl Future<Output = Result<(Socket, Welcome), Failure>> + use<> {
         let (connector, ledger) = (self.connector.clone(), self.ledger);
         let addresses = self.addresses.clone();
         async move {
@@ -202,7 +204,7 @@ impl Link {
     fn open(
         server: Member,
         channel: Channel,
-        dial: impl Future<Output = Result<(Socket, u64), Failure>> + Send + 'static,
+        dial: impl Future<Output = Result<(Socket, Welcome), Failure>> + Send + 'static,
     ) -> Link {
         let (queue, requests) = mpsc::unbounded_channel();
         let (calls, closed) = (Mutex::default(), CancellationToken::new());
@@ -211,7 +213,9 @@ impl Link {
         tokio::spawn(async move {
             let run = async {
                 match dial.await {
-                    Ok((socket, _)) => running.fail_with(&running.carry(socket, requests).await),
+                    Ok((socket, Welcome { format, .. })) => {
+                        running.fail_with(&running.carry(socket, format, requests).await)
+                    }
                     Err(failure) => running.fail(failure),
                 }
             };
@@ -223,13 +227,14 @@ impl Link {
     async fn carry(
         &self,
         socket: Socket,
+        format: Format,
         mut requests: mpsc::UnboundedReceiver<(u64, Request)>,
     ) -> io::Error {
         let (reader, mut writer) = split(socket);
         let mut reader = BufReader::new(reader);
         let receive = async {
             loop {
-                let (number, response): (u64, Response) = frame::read(&mut reader).await?;
+                let (number, response): (u64, Response) = frame::read(&mut reader, format).await?;
                 let mut calls = self.0.calls.lock();
                 calls.answered_at = Some(Instant::now());
                 if let Some(caller) = calls.waiting.remove(&number) {
@@ -239,7 +244,7 @@ impl Link {
         };
         let ended: io::Result<()> = tokio::select! {
             ended = receive => ended,
-            ended = frame::write_queue(&mut writer, &mut requests, |request| request) => ended,
+            ended = frame::write_queue(&mut writer, format, &mut requests, |request| request) => ended,
         };
         ended.err().unwrap_or_else(|| io::ErrorKind::ConnectionAborted.into())
     }

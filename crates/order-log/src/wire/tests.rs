@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::executor::block_on;
+use ledgerline_release::Format;
 use ledgerline_security::frames::Frames;
 use openraft::EntryPayload;
 use proptest::collection::vec;
@@ -28,7 +29,7 @@ fn append(previous: Option<LogId>, ids: &[LogId], payload: Command) -> RaftMessa
 
 fn framed(message: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
-    block_on(frame::write(&mut bytes, &(1u64, message))).unwrap();
+    block_on(frame::write(&mut bytes, Format::FIRST, &(1u64, message))).unwrap();
     bytes
 }
 
@@ -94,11 +95,12 @@ fn samples() -> Vec<Vec<u8>> {
 
 /// Says whether the bytes hold a message.
 fn decode(bytes: &[u8]) -> bool {
-    let request = block_on(frame::read::<(u64, Request)>(&mut &bytes[..]));
+    let request = block_on(frame::read::<(u64, Request)>(&mut &bytes[..], Format::FIRST));
     if let Ok((_, Request::Raft { message, .. })) = &request {
         message.is_well_formed();
     }
-    request.is_ok() | block_on(frame::read::<(u64, Response)>(&mut &bytes[..])).is_ok()
+    request.is_ok()
+        | block_on(frame::read::<(u64, Response)>(&mut &bytes[..], Format::FIRST)).is_ok()
 }
 
 fn with_header(body: &[u8]) -> Vec<u8> {
@@ -160,8 +162,8 @@ fn entries_must_follow_one_another_and_be_no_newer_than_their_leader() {
 #[test]
 fn a_record_that_is_evicted_or_too_large_never_crosses_the_wire() {
     let evicted = append(None, &[id(1, 0)], Command::Evicted(9));
-    assert!(frame::encode(&evicted, &mut Frames::default()).is_err());
+    assert!(frame::encode(&evicted, Format::FIRST, &mut Frames::default()).is_err());
     let record = vec![0; crate::MAX_RECORD_BYTES + 1].into();
     let bytes = framed(&Request::Append { lane: 0, record, terms: Terms::default() });
-    assert!(block_on(frame::read::<(u64, Request)>(&mut &bytes[..])).is_err());
+    assert!(block_on(frame::read::<(u64, Request)>(&mut &bytes[..], Format::FIRST)).is_err());
 }

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime, Rules};
+use ledgerline_release::rehearsal::Medium;
+use ledgerline_release::{Format, Formats};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::run::{Run, Scratch};
@@ -27,6 +29,7 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
+/// That of [`Format::FIRST`]. Each later format has the next.
 const VERSION: u8 = 9;
 const OLDEST_VERSION: u8 = 2;
 const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
@@ -46,6 +49,9 @@ pub const LONGEST_STEP: Duration = Duration::from_secs(60);
 /// What a batch says about itself.
 #[derive(Clone, Copy, Default)]
 pub struct Header {
+    /// The ledger's format, as far as the replica that appended it knew. Replicas learn of a new one at
+    /// different moments, so whatever they must do alike goes by this.
+    pub format: Format,
     /// The configuration of the replica that appended it. It may be run in a later one.
     pub configuration: u32,
     /// The lane that it is for.
@@ -115,7 +121,7 @@ impl Batch {
     pub fn encode(ledger: u64, header: Header, sections: Sections) -> (Bytes, u64) {
         let mut out = Vec::with_capacity(64 + sections.bytes());
         out.extend_from_slice(MAGIC);
-        out.push(VERSION);
+        out.push(version_in(header.format));
         out.put_fixed(ledger);
         out.put_fixed(0);
         out.put_number(header.configuration.into());
@@ -127,6 +133,7 @@ impl Batch {
         sections.write(&mut out);
         let digest = xxh3_64(&out[CONTENT_AT..]);
         out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
+        header.format.encode(Medium::Batch, &mut out[DIGEST_AT..CONTENT_AT]);
         (out.into(), digest)
     }
 
@@ -140,15 +147,24 @@ impl Batch {
         if reader.fixed()? != ledger {
             return Ok(None);
         }
-        if !(OLDEST_VERSION..=VERSION).contains(&version) {
+        if version > version_in(Formats::own().newest) {
+            return Err(Malformed(
+                "it was written by another version of Ledgerline; a later release has used this \
+                 ledger, so run that release or a newer one",
+            ));
+        }
+        if version < OLDEST_VERSION {
             return Err(Malformed("it was written by another version of Ledgerline"));
         }
-        let digest = reader.fixed()?;
+        let format = Format(Format::FIRST.0 + u32::from(version.saturating_sub(VERSION)));
+        let stored_digest = bytes.slice_ref(reader.take(8)?);
+        let digest = Reader(&format.decode(Medium::Batch, stored_digest, 0..8)).fixed()?;
         if digest != xxh3_64(reader.0) {
             return Err(Malformed("its digest is wrong"));
         }
         let (configuration, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
         let header = Header {
+            format,
             configuration,
             lane: LaneId(lane),
             epoch: Epoch(epoch),
@@ -232,4 +248,8 @@ impl Batch {
     pub fn events(&self) -> usize {
         self.runs.iter().map(|run| run.count as usize).sum()
     }
+}
+
+fn version_in(format: Format) -> u8 {
+    VERSION + format.steps() as u8
 }

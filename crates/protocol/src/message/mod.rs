@@ -251,8 +251,8 @@ pub struct DueTimers {
     pub firings: Bytes,
 }
 
-/// Everything that crosses the mesh. Its encoding is derived, so any change needs a new version of
-/// the mesh protocol.
+/// Everything that crosses the mesh. Its encoding is derived, so any change needs a new
+/// [`Format`](ledgerline_release::Format).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// A copy of a payload. The first to arrive is used.

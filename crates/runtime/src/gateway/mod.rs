@@ -435,6 +435,7 @@ impl Gateway {
     pub async fn status(&self) -> Status {
         let application = self.application.lock().clone();
         let mut status = Status::new(&self.name, self.node, &application);
+        status.release = crate::status::own_release().await;
         status.preparation = self.preparation.lock().clone();
         status.checkpoint_store_error = self.checkpoint_store_error.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
@@ -473,6 +474,7 @@ impl Gateway {
                 (status.shard, status.replica) = (node.shard.0, node.replica);
                 (status.configuration, status.version) =
                     (Some(*configuration), Some(application.version()));
+                status.format = Some(checkpoint_store.format());
                 let _ = questions.try_send(asker);
                 log.report(&mut status);
                 // A store that is full still answers every look.

@@ -18,6 +18,7 @@ mod start;
 mod upgrade;
 mod warm_up;
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -29,7 +30,7 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Manifest, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::Stop;
+use ledgerline_engine::{Input, Stop};
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
 use ledgerline_state::{Resources, StateStoreError};
@@ -237,11 +238,16 @@ impl Node {
         stopping.run_until_cancelled(fences.check_at_start()).await.transpose()?;
         let replaced = tokio::select! {
             outcome = &mut running => return outcome,
-            replaced = fences.until_replaced() => replaced,
+            replaced = fences.until_replaced() => Ok(replaced),
+            too_old = store.follow_format() => Err(too_old),
         };
         // The answers stop first, as the ledger's store may be out of reach.
         stopping.cancel();
         self.gateway.close(Phase::Stopping);
+        let replaced = match replaced {
+            Ok(replaced) => replaced,
+            Err(too_old) => return running.await.and(Err(too_old.into())),
+        };
         _ = tokio::join!(running, timeout(SHUTDOWN_STEP, replaced.halt(store)));
         Err(anyhow::Error::new(replaced).context("the ledger is halted"))
     }
@@ -445,12 +451,14 @@ impl Node {
         let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());
         };
+        let tell_format = tell_format(&ledger.checkpoint_store, inputs.clone());
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
                 // A backup's log says by itself where a configuration ends.
                 () = watch.until_configuration_ends(), if self.replay.backup.is_none() => {}
                 () = self.gateway.quarantine.until_outdated(&sentry) => {}
+                never = tell_format => match never {},
                 () = settings.until_outdated(&record, has_joined), if !self.only_replays => {
                     let _ = timeout(SHUTDOWN_STEP, self.gateway.drain()).await;
                 }
@@ -525,5 +533,14 @@ impl Node {
             gateway,
             inputs,
         }
+    }
+}
+
+/// Tells a replica of the ledger's format, now and whenever that is raised.
+async fn tell_format(store: &CheckpointStore, inputs: Inputs) -> Infallible {
+    let mut formats = store.format_changes();
+    loop {
+        inputs.send(Input::Format(*formats.borrow_and_update()));
+        formats.changed().await.expect("the store outlives this");
     }
 }

@@ -171,7 +171,9 @@ impl Node {
         };
         let slots = identity.layout.slots_of(id.shard);
         let check_rows = upgrade::check((identity, application), slots, store);
-        let raise_format = patiently(|| store.raise_format(identity.configuration.number));
+        // That is this release's oldest format at least, so a ledger that it could not run on is raised.
+        let raise_format =
+            patiently(|| store.raise_format(identity.configuration.number, store.format()));
         let check = occasion.both(
             occasion.both(check_keys, check_rows),
             occasion.both(raise_format, defaults::adopt(store, application)),

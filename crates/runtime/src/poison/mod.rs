@@ -17,7 +17,7 @@ mod suspect;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,19 +53,8 @@ const OPEN_POLL: Duration = Duration::from_millis(500);
 /// A digest of this process's executable.
 pub async fn build() -> Result<u64> {
     static BUILD: OnceCell<u64> = OnceCell::const_new();
-    let digest = || {
-        let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-        let file = std::fs::File::open(executable()?)?;
-        std::io::copy(&mut std::io::BufReader::with_capacity(1 << 18, file), &mut hasher)?;
-        std::io::Result::Ok(hasher.digest())
-    };
-    let read = async || anyhow::Ok(tokio::task::spawn_blocking(digest).await??);
+    let read = async || anyhow::Ok(tokio::task::spawn_blocking(ledgerline_release::build).await??);
     BUILD.get_or_try_init(read).await.copied().context("cannot read this program's own file")
-}
-
-/// This process's executable. On Linux it is still the same if its file has been replaced.
-pub fn executable() -> std::io::Result<PathBuf> {
-    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }
 
 /// The event that a node's folder blames for its last crash, if any.

@@ -23,6 +23,7 @@ use ledgerline_api::Application;
 use ledgerline_engine::Report;
 use ledgerline_mesh::MeshReport;
 use ledgerline_protocol::{Epoch, NodeId};
+use ledgerline_release::{Format, Release};
 use ledgerline_state::StateStoreReport;
 use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,14 @@ pub struct Status {
     pub shard: u16,
     /// Which of the shard's replicas it is.
     pub replica: u8,
+    /// The release of Ledgerline that it runs, and its build.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub release: Option<Release>,
+    /// The format that it stores in, while it has a replica.
+    #[serde(default)]
+    #[schema(value_type = Option<u32>)]
+    pub format: Option<Format>,
     /// The application that it runs.
     pub application: String,
     /// The versions of it that the binary holds, newest first.
@@ -135,6 +144,8 @@ impl Status {
             name: name.into(),
             shard: node.shard.0,
             replica: node.replica,
+            release: None,
+            format: None,
             application: application.name().into(),
             versions: application.versions().map(|it| it.version()).collect(),
             version: None,
@@ -171,6 +182,12 @@ impl Status {
     pub fn is_ready(&self) -> bool {
         self.phase == Phase::Serving && self.problems.is_empty()
     }
+}
+
+/// What this process runs.
+pub async fn own_release() -> Option<Release> {
+    // Once the build is known, asking for it does not block.
+    crate::poison::build().await.ok().map(|_| Release::own())
 }
 
 /// How far a node is with a proposed configuration.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ledgerline_config::LogServerConfig;
 use ledgerline_order_log::{LaneStatus, Role, ServerStatus};
+use ledgerline_release::{Format, Release};
 use ledgerline_support::Alert;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -23,6 +24,12 @@ pub struct LogServerStatus {
     /// The other log servers that do not answer it.
     #[serde(default)]
     pub silent_log_servers: Vec<String>,
+    /// The release of Ledgerline that it runs, and its build.
+    #[serde(default)]
+    pub release: Option<Release>,
+    /// The format that it stores in, once it has opened its folder.
+    #[serde(default)]
+    pub format: Option<Format>,
 }
 
 /// One log server's answer, or its lack.
@@ -47,6 +54,12 @@ pub struct LogServerOverview {
     pub alerts: Vec<Alert>,
     /// The other log servers that do not answer it.
     pub silent_log_servers: Vec<String>,
+    /// The release of Ledgerline that it runs, and its build.
+    #[schema(value_type = Option<Object>)]
+    pub release: Option<Release>,
+    /// The format that it stores in.
+    #[schema(value_type = Option<u32>)]
+    pub format: Option<Format>,
 }
 
 /// One lane's Raft group.
@@ -81,6 +94,8 @@ impl LogServerOverview {
         let alerts = answer.iter().flat_map(|it| it.alerts.clone()).collect();
         let silent_log_servers =
             answer.iter().flat_map(|own| own.silent_log_servers.clone()).collect();
+        let release = answer.as_ref().ok().and_then(|own| own.release.clone());
+        let format = answer.as_ref().ok().and_then(|own| own.format);
         let answer = answer.map(|it| it.server);
         let explain =
             |error: &anyhow::Error| format!("cannot ask {}: {}", server.http, error.root_cause());
@@ -94,6 +109,8 @@ impl LogServerOverview {
             status: answer.ok(),
             alerts,
             silent_log_servers,
+            release,
+            format,
         }
     }
 

@@ -55,7 +55,13 @@ fn ready_server(name: &str) -> LogServerStatus {
     };
     let server =
         ServerStatus { name: name.into(), lanes: vec![lane(0), lane(1)], ..Default::default() };
-    LogServerStatus { server, alerts: Vec::new(), silent_log_servers: Vec::new() }
+    LogServerStatus {
+        server,
+        alerts: Vec::new(),
+        silent_log_servers: Vec::new(),
+        release: None,
+        format: None,
+    }
 }
 
 impl Cluster {

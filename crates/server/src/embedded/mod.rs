@@ -187,6 +187,8 @@ impl EmbeddedLedger {
             wanted.change_feed.check_tables(&application)?;
         }
         wanted.check_memory(application.tables().len())?;
+        // A binary that is too old for the ledger fails here, before it has changed anything.
+        Self::exists_in(&options.dir).await?;
         folder.update_config(&wanted)?;
 
         let mut config = Config::load(&folder.config_file())?;

@@ -5,6 +5,7 @@
 
 mod routes;
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -98,19 +99,38 @@ pub async fn run(
                 }
             });
             tokio::select! {
-                never = follow => return never,
+                never = follow => match never {},
+                too_old = in_use.follow_format() => return anyhow::Error::new(too_old),
+                never = raise_with(&in_use, server) => match never {},
                 () = store.until_moved(|| server.label()) => {}
             }
         }
     };
     tokio::select! {
-        never = follow => match never {},
+        error = follow => {
+            server.stop().await;
+            Err(error)
+        }
         error = server.failed() => Err(error.into()),
         () = shutdown => {
             tracing::info!("shutting down");
             server.stop().await;
             Ok(())
         }
+    }
+}
+
+/// Gives the server's folder the ledger's format, now and whenever that is raised.
+async fn raise_with(store: &CheckpointStore, server: &Server) -> Infallible {
+    let mut formats = store.format_changes();
+    loop {
+        let format = *formats.borrow_and_update();
+        // A disk that is full for now must not stop the server, which does no harm in the earlier format.
+        while let Err(error) = server.raise_format(format).await {
+            tracing::warn!("cannot take up format {format} yet: {error}");
+            sleep(STORE_PATIENCE).await;
+        }
+        formats.changed().await.expect("the store outlives this");
     }
 }
 

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use ledgerline_config::LogServerConfig;
 use ledgerline_order_log::{Client, LaneStatus, Role, Server, ServerStatus};
 use ledgerline_runtime::metrics::add_common;
-use ledgerline_runtime::status::{LogServerStatus, credentials, log_server_trouble};
+use ledgerline_runtime::status::{LogServerStatus, credentials, log_server_trouble, own_release};
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -67,6 +67,8 @@ async fn status(State(shared): State<Shared>) -> Json<LogServerStatus> {
         server: shared.status(),
         alerts: credentials::alerts(),
         silent_log_servers,
+        release: own_release().await,
+        format: shared.server.get().map(Server::format),
     })
 }
 

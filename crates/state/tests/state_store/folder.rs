@@ -198,17 +198,22 @@ pub fn copy_of(folder: &Path) -> TempDir {
 }
 
 #[test]
-fn a_folder_in_another_format_is_refused_and_left_as_it_is() {
-    let mut rig = crate::cache::Rig::new(AMPLE_BYTES);
-    rig.write(&random_changes(0, 3200, 2000));
-    let label = rig.folder.path().join("label");
-    let new = fs::read_to_string(&label).unwrap();
-    let json = new.lines().next().unwrap().replace(r#""format":3"#, r#""format":2"#);
-    let old = format!("{json}\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()));
-    assert_ne!(old, new);
-    let folder = { rig }.folder;
-    fs::write(&label, &old).unwrap();
-    let error = open(folder.path(), &narrow_identity(), AMPLE_BYTES).err().unwrap().to_string();
-    assert!(error.contains("tables in format 2"), "{error}");
-    assert_eq!(fs::read_to_string(&label).unwrap(), old);
+fn tables_in_another_format_are_never_read_and_are_discarded_only_by_their_own_ledger() {
+    for format in [2, 5] {
+        let folder = filled();
+        let label = folder.path().join("label");
+        let own = fs::read_to_string(&label).unwrap();
+        let (owner, _) = own.split_once(r#""mark":"#).unwrap();
+        let owner = owner.replace(r#""format":3"#, &format!(r#""format":{format}"#));
+        assert!(!own.starts_with(&owner));
+        let json = format!(r#"{owner}"mark":"of another shape"}}"#);
+        let other = format!("{json}\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()));
+        fs::write(&label, &other).unwrap();
+        refusal(folder.path(), &Identity { ledger: 8, ..narrow_identity() });
+        assert_eq!(fs::read_to_string(&label).unwrap(), other);
+
+        let table_file = file_named(folder.path(), ".sst");
+        assert_eq!(open(folder.path(), &narrow_identity(), AMPLE_BYTES).unwrap().epoch(), None);
+        assert!(!table_file.exists());
+    }
 }

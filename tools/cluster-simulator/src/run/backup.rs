@@ -50,7 +50,11 @@ pub fn command<T: 'static>(
 ) -> (ProcessId, Arc<Mutex<Option<T>>>) {
     let (witness, outcome) = (world.witness, Arc::new(Mutex::new(None)));
     let told = outcome.clone();
+    let is_next_release = world.upgrade.has_new_commands;
     let id = os::spawn(machine, move || {
+        if is_next_release {
+            ledgerline_upgrades::become_next_release();
+        }
         witness.watch_process(name);
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
         let runtime = runtime.expect("a runtime starts");
@@ -133,6 +137,15 @@ impl World {
             self.witness.say(format_args!("=== follower {index} is killed"));
             self.note("followers killed");
             os::kill(process);
+        }
+    }
+
+    /// Those that run.
+    pub(super) fn restart_followers(&mut self) {
+        for index in 0..FOLLOWERS.len() {
+            if self.followers.processes[index].is_some() {
+                self.restart_follower(index);
+            }
         }
     }
 

@@ -435,7 +435,8 @@ impl World {
     fn add_twin(&mut self, of: usize) -> Remedy {
         self.note("twins");
         let index = self.machines.len();
-        self.machines.push(Machine::new(index, self.machines[of].role, true));
+        let Machine { role, has_next_release, .. } = self.machines[of];
+        self.machines.push(Machine { has_next_release, ..Machine::new(index, role, true) });
         Remedy::RemoveTwin(index)
     }
 

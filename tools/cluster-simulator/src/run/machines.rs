@@ -54,6 +54,8 @@ pub struct Machine {
     pub has_lost_disk: bool,
     /// Whether it is lost for good, so that nothing is expected of it.
     pub is_doomed: bool,
+    /// Whether its next process is of the made-up next release.
+    pub has_next_release: bool,
     /// How often a process has started.
     pub starts: u32,
     /// How often a log server here may have lost its proofs: in a power cut, with its disk, or in a
@@ -64,6 +66,7 @@ pub struct Machine {
 pub struct Process {
     pub id: ProcessId,
     pub is_asked_to_end: bool,
+    is_next_release: bool,
     outcome: Arc<OnceLock<Result<(), String>>>,
 }
 
@@ -121,6 +124,7 @@ impl Machine {
             is_damaged,
             has_lost_disk: false,
             is_doomed: false,
+            has_next_release: false,
             starts: 0,
             doubts: 0,
         }
@@ -289,7 +293,15 @@ impl World {
         let waits_for_room = machine.is_node() && self.scenario.log_servers > 0;
         let may_retire = machine.is_node()
             && self.scenario.shapes.iter().any(|shape| !shape.nodes().any(|it| it == role));
-        match process.outcome.get().expect("it has ended") {
+        let outcome = process.outcome.get().expect("it has ended");
+        if outcome
+            .as_ref()
+            .is_err_and(|error| self.has_turned_away(index, process.is_next_release, error))
+        {
+            return;
+        }
+        let machine = &mut self.machines[index];
+        match outcome {
             Ok(()) if process.is_asked_to_end || may_retire => {}
             Ok(()) => self.fail(Promise::Progress, format!("{} ended unasked", role.name())),
             Err(_) if self.scenario.flaw.is_some() => machine.has_halted = true,
@@ -328,7 +340,11 @@ impl World {
         let mut config = self.with_changes(scenario.config(shape, tuning, &disk), Some(index));
         config.order_log.tmpfs = Some(tmpfs);
         let (file, machine) = (self.write_file(index), &mut self.machines[index]);
+        let is_next_release = machine.has_next_release;
         let id = os::spawn(machine.id, move || {
+            if is_next_release {
+                ledgerline_upgrades::become_next_release();
+            }
             witness.watch_process(&name);
             let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
             let runtime = runtime.expect("a runtime starts");
@@ -338,6 +354,6 @@ impl World {
             let _ = told.set(ended.map_err(|error| format!("{error:#}")));
         });
         machine.starts += 1;
-        machine.process = Some(Process { id, is_asked_to_end: false, outcome });
+        machine.process = Some(Process { id, is_asked_to_end: false, is_next_release, outcome });
     }
 }

@@ -19,6 +19,7 @@ mod proofs;
 mod scenario;
 mod steady_client;
 mod story;
+mod upgrade;
 mod waits;
 mod witness;
 
@@ -57,6 +58,7 @@ pub struct World {
     followers: backup::Followers,
     log_changes: log_changes::LogChanges,
     settled: proofs::Settled,
+    upgrade: upgrade::Upgrade,
     kafka: Kafka,
     clients: Clients,
     history: History,
@@ -100,6 +102,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             followers: Default::default(),
             log_changes: Default::default(),
             settled: Default::default(),
+            upgrade: Default::default(),
             kafka: Kafka::new(scenario.brokers, seed),
             clients: Clients::default(),
             history,

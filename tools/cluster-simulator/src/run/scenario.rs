@@ -48,6 +48,8 @@ pub struct Scenario {
     pub has_backup: bool,
     /// Whether the log servers change and the store moves. See `log_changes.rs`.
     pub changes_log: bool,
+    /// Whether the ledger moves to the next release. See `upgrade.rs`.
+    pub upgrades: bool,
     /// Whether all wall clocks lose time in the storm.
     pub has_slow_clocks: bool,
     /// With none, all events are posted, unless there are native topics.
@@ -192,6 +194,7 @@ impl Scenario {
             has_zones,
             has_backup: arguments.backup,
             changes_log: arguments.change_log,
+            upgrades: arguments.upgrade,
             has_slow_clocks: arguments.slow_clocks,
             brokers,
             has_native_topics: arguments.native,

@@ -22,7 +22,9 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
-use super::{World, audit, backup, kafka, liveness, log_changes, object_store, proofs, world};
+use super::{
+    World, audit, backup, kafka, liveness, log_changes, object_store, proofs, upgrade, world,
+};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -40,6 +42,10 @@ pub async fn tell() {
     object_store::start().await;
     kafka::start(scenario.brokers).await;
     operator::create_ledger(scenario).await.expect("a ledger can be created");
+    if scenario.upgrades {
+        // The ledger has this release's format, and the operator and the audit must read both.
+        ledgerline_upgrades::become_next_release();
+    }
     world(|world| {
         for machine in &world.machines {
             os::with_machine(machine.id, |it| it.wall_clock_lead = world.dice.up_to(MOST_SKEW));
@@ -66,6 +72,9 @@ pub async fn tell() {
         super::waits::time(scenario, mishap).await;
     } else if scenario.tests_liveness {
         liveness::survive(scenario).await;
+    } else if scenario.upgrades {
+        tokio::join!(weather_storm(scenario), upgrade::carry_through_storm(scenario));
+        do_without_replicas(scenario).await;
     } else {
         weather_storm(scenario).await;
         do_without_replicas(scenario).await;

@@ -59,6 +59,8 @@ pub enum Mishap {
     Resize,
     /// The application's next version is activated.
     Activation,
+    /// Every process gets the next release, this one, and the next again. Only `--upgrade` picks it.
+    Upgrade,
 }
 
 impl Mishap {
@@ -87,6 +89,7 @@ impl Mishap {
 /// Seeds take the mishaps in turn. Of the drawn scenario only the workload stays.
 pub fn scenario(seed: u64, drawn: Scenario) -> Scenario {
     let mishap = Mishap::ALL[seed as usize % Mishap::ALL.len()];
+    let mishap = if drawn.upgrades { Mishap::Upgrade } else { mishap };
     let first = Shape { shards: 3, replicas: 2, version: 1, lanes: None, balances: false };
     let next = match mishap {
         Mishap::Resize => Some(Shape { shards: 4, ..first }),
@@ -140,7 +143,9 @@ pub async fn time(scenario: &'static Scenario, mishap: Mishap) {
         say(&format!("{mishap:?} is over"));
         sleep(AFTERMATH).await;
     };
-    let Ok(mut waits) = timeout(LONGEST_RUN, steady_client::run(PARTITIONS, course)).await else {
+    // An upgrade restarts every process three times.
+    let longest_run = LONGEST_RUN * if mishap == Mishap::Upgrade { 3 } else { 1 };
+    let Ok(mut waits) = timeout(longest_run, steady_client::run(PARTITIONS, course)).await else {
         let evidence = format!("{mishap:?} has left events unanswered{}", describe().await);
         return world(|world| world.fail(Promise::Progress, evidence));
     };
@@ -220,6 +225,7 @@ async fn befall(scenario: &'static Scenario, mishap: Mishap) {
             }
             return;
         }
+        Mishap::Upgrade => return super::upgrade::roll_with_care(scenario).await,
         Mishap::Resize | Mishap::Activation => {
             return operator::reconfigure(scenario).await.expect("it can be proposed");
         }

@@ -15,6 +15,7 @@ mod record;
 mod schedule;
 mod stage;
 mod topics;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -56,6 +56,11 @@ impl Play<'_> {
             }
         }
         self.recover()?;
+        self.end()
+    }
+
+    /// Ends the load on a cluster that has recovered.
+    pub fn end(&mut self) -> Result<()> {
         self.clients.expect_answers("at the end of the load", || self.stage.supervise())?;
         self.clients.end_load()?;
         self.expect_results("after the load")
@@ -95,7 +100,7 @@ impl Play<'_> {
         }
     }
 
-    fn recover(&mut self) -> Result<()> {
+    pub fn recover(&mut self) -> Result<()> {
         self.expect_results("after all was mended")?;
         self.stage.finish_reconfiguration()?;
         self.stage.await_recovery()?;
@@ -108,7 +113,7 @@ impl Play<'_> {
         self.clients.expect_results(when, |_| true, || self.stage.supervise())
     }
 
-    fn wait(&mut self, time: Duration) -> Result<()> {
+    pub fn wait(&mut self, time: Duration) -> Result<()> {
         let started = Instant::now();
         while started.elapsed() < time {
             std::thread::sleep(SUPERVISION_INTERVAL);
@@ -117,7 +122,7 @@ impl Play<'_> {
         self.clients.check()
     }
 
-    fn tell(&self, what: String) {
+    pub fn tell(&self, what: String) {
         (self.news)(format!("{:6.1} s  {what}", self.clients.elapsed().as_secs_f64()));
     }
 }

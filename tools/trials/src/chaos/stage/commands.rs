@@ -1,7 +1,7 @@
 //! The commands of an operator. What each one prints is kept in the folder `commands`.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
@@ -20,7 +20,11 @@ pub(in crate::chaos) struct Launcher {
 
 impl Launcher {
     pub fn command(&self) -> Command {
-        let mut command = Command::new(&self.binary);
+        self.command_of(&self.binary)
+    }
+
+    pub fn command_of(&self, binary: &Path) -> Command {
+        let mut command = Command::new(binary);
         self.reaper.adopt(command.args(["--versions", &self.versions.to_string()]));
         command
     }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -35,6 +35,8 @@ pub(in crate::chaos) struct Process {
     pub links: BTreeMap<u16, Link>,
     /// Environment variables for its next start.
     pub environment: Vec<(&'static str, String)>,
+    /// The executable for its next start, if not the launcher's.
+    pub binary: Option<PathBuf>,
     child: Option<Child>,
     /// A node may stop when it meets damage on its disk, and leave the rest to its next start.
     pub may_stop: bool,
@@ -56,6 +58,7 @@ impl Process {
             kafka_port: ports.port(2),
             links: BTreeMap::new(),
             environment: Vec::new(),
+            binary: None,
             child: None,
             may_stop: false,
             disk_is_full: false,
@@ -98,7 +101,7 @@ impl Process {
         self.signal(Signal::CONT);
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(self.log_file())?;
-            let mut command = launcher.command();
+            let mut command = launcher.command_of(self.binary.as_ref().unwrap_or(&launcher.binary));
             command.arg(if self.shard.is_some() { "node" } else { "log-server" });
             command.args(["--name", &self.name, "--config"]).arg(self.config_file());
             command.envs(self.environment.iter().cloned());
@@ -139,6 +142,20 @@ impl Process {
             _ => self.child = None,
         }
         Ok(true)
+    }
+
+    /// Waits until it ends by itself, for this long at most.
+    pub fn await_exit(&mut self, patience: Duration) -> Result<ExitStatus> {
+        let started = Instant::now();
+        loop {
+            let child = self.child.as_mut().with_context(|| format!("{} is down", self.name))?;
+            if let Some(status) = child.try_wait()? {
+                self.child = None;
+                return Ok(status);
+            }
+            ensure!(started.elapsed() < patience, "{} still runs after {patience:?}", self.name);
+            std::thread::sleep(super::POLL_INTERVAL);
+        }
     }
 
     pub fn signal(&self, signal: Signal) {

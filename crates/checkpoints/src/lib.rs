@@ -105,6 +105,8 @@ mod part;
 mod patience;
 mod patrol;
 mod pin;
+#[cfg(test)]
+mod pins;
 mod placements;
 mod plan;
 mod planes;

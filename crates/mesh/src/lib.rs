@@ -17,6 +17,8 @@ mod inbound;
 mod intake;
 mod kept;
 mod link;
+#[cfg(test)]
+mod pins;
 mod probe;
 mod pulse;
 mod spill;

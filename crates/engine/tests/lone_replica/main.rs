@@ -3,6 +3,7 @@
 
 mod ahead;
 mod bursts;
+mod pins;
 mod producers;
 mod put_off;
 mod records;

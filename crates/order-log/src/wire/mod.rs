@@ -4,6 +4,8 @@ pub(crate) mod frame;
 pub(crate) mod handshake;
 mod link;
 #[cfg(test)]
+mod pins;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};

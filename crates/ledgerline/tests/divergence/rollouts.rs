@@ -116,7 +116,8 @@ impl Cluster {
         wait_until("the build exits", || {
             // A row that a recent epoch wrote stays on the hub. After these epochs any lane may run the event.
             for _ in 0..Layout::default().lent_epochs {
-                let _ = self.ledger.nodes[3].request("GET", "/v1/tables/marks/rows/0", "");
+                let _ =
+                    self.ledger.nodes.last().unwrap().request("GET", "/v1/tables/marks/rows/0", "");
             }
             number += 1;
             self.add(number);

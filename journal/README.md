@@ -12,6 +12,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka.
 - [hub](hub.md): the scheduler as it was built, what it measures, what deleting the planner showed, and what it lacks.
 - [hub-design](hub-design.md): the rules and interfaces of the next data path, in which private events run in their lane and the rest on a hub.
+- [between-jobs](between-jobs.md): what a key costs on its way through lanes, owners and the hub, the forms that made that cheaper, and what did not help.
 - [results](results.md): storing results compact, what a receipt sums, and compressing nothing twice.
 - [where-the-time-goes](where-the-time-goes.md): each stage on 24 machines, beside the limit, and what the machines waited for.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::padded::{PADDING_BYTES, Padded};
-use self::write::Writer;
+pub(crate) use self::write::{Sink, Writer};
 use crate::erased::MAX_KEY_BYTES;
 use crate::{Record, short};
 

@@ -2,29 +2,48 @@
 
 use std::fmt::{self, Display, Write};
 
-use postcard::{Error, Result};
+use postcard::Error;
 use serde::ser::{self, Serialize, Serializer};
 
 use super::Padded;
 use crate::short;
 
 /// Where the bytes go. It takes each piece whole or not at all.
-pub(super) trait Sink {
-    fn put(&mut self, bytes: &[u8]) -> Result<()>;
+pub(crate) trait Sink {
+    type Error: ser::Error;
+
+    /// If not, only the value's shape is visited, and the code for its bytes compiles to nothing.
+    const WANTS_BYTES: bool = true;
+
+    fn error(error: Error) -> Self::Error;
+
+    /// Hears of a field that `skip_serializing_if` leaves out.
+    #[inline(always)]
+    fn skip(_field: &'static str) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    fn put(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
 
     /// Takes the lowest so many bytes of a word, from one to four. Its other bytes are zero.
-    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()>;
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<(), Self::Error>;
 }
 
 impl Sink for Vec<u8> {
+    type Error = Error;
+
+    fn error(error: Error) -> Error {
+        error
+    }
+
     #[inline(always)]
-    fn put(&mut self, bytes: &[u8]) -> Result<()> {
+    fn put(&mut self, bytes: &[u8]) -> Result<(), Error> {
         short::append(self, bytes);
         Ok(())
     }
 
     #[inline(always)]
-    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()> {
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<(), Error> {
         short::append_first(self, word.to_le_bytes(), bytes);
         Ok(())
     }
@@ -32,8 +51,14 @@ impl Sink for Vec<u8> {
 
 /// The bytes that are still expected.
 impl Sink for Padded<'_> {
+    type Error = Error;
+
+    fn error(error: Error) -> Error {
+        error
+    }
+
     #[inline(always)]
-    fn put(&mut self, bytes: &[u8]) -> Result<()> {
+    fn put(&mut self, bytes: &[u8]) -> Result<(), Error> {
         match self.split(bytes.len()) {
             Some((front, rest)) if short::are_equal(front, bytes) => *self = rest,
             _ => return Err(Error::SerializeBufferFull),
@@ -42,7 +67,7 @@ impl Sink for Padded<'_> {
     }
 
     #[inline(always)]
-    fn put_word(&mut self, word: u32, bytes: usize) -> Result<()> {
+    fn put_word(&mut self, word: u32, bytes: usize) -> Result<(), Error> {
         let is_same =
             (self.word() ^ word).wrapping_shl((bytes as u32).wrapping_mul(8).wrapping_neg()) == 0;
         (_, *self) = self.split(bytes).filter(|_| is_same).ok_or(Error::SerializeBufferFull)?;
@@ -50,13 +75,13 @@ impl Sink for Padded<'_> {
     }
 }
 
-pub(super) struct Writer<'a, S>(pub &'a mut S);
+pub(crate) struct Writer<'a, S>(pub &'a mut S);
 
 impl<S: Sink> Writer<'_, S> {
     /// Seven bits to a byte. Lengths vary, so a loop would be mispredicted.
     #[inline(always)]
-    fn number(&mut self, number: u128) -> Result<()> {
-        if number >= 1 << 28 {
+    fn number(&mut self, number: u128) -> Result<(), S::Error> {
+        if S::WANTS_BYTES && number >= 1 << 28 {
             return self.large_number(number);
         }
         self.small_number(number as u32)
@@ -64,7 +89,7 @@ impl<S: Sink> Writer<'_, S> {
 
     /// One of at most 28 bits.
     #[inline(always)]
-    fn small_number(&mut self, number: u32) -> Result<()> {
+    fn small_number(&mut self, number: u32) -> Result<(), S::Error> {
         // It divides by seven.
         let continued = (number | 1).ilog2().wrapping_mul(37) >> 8;
         let marks = 0x0080_8080_u32.wrapping_shr(24_u32.wrapping_sub(continued.wrapping_mul(8)));
@@ -72,7 +97,7 @@ impl<S: Sink> Writer<'_, S> {
     }
 
     #[inline(never)]
-    fn large_number(&mut self, mut number: u128) -> Result<()> {
+    fn large_number(&mut self, mut number: u128) -> Result<(), S::Error> {
         while number >= 1 << 28 {
             self.0.put_word(spread(number as u32 & 0x0fff_ffff) | 0x8080_8080, 4)?;
             number >>= 28;
@@ -82,14 +107,25 @@ impl<S: Sink> Writer<'_, S> {
 
     /// A length or a variant, which nearly always takes one byte.
     #[inline(always)]
-    fn count(&mut self, count: usize) -> Result<()> {
-        if count < 0x80 { self.0.put(&[count as u8]) } else { self.large_number(count as u128) }
+    fn count(&mut self, count: usize) -> Result<(), S::Error> {
+        if count < 0x80 || !S::WANTS_BYTES {
+            self.0.put(&[count as u8])
+        } else {
+            self.large_number(count as u128)
+        }
     }
 
     #[inline(always)]
-    fn begin(mut self, count: usize) -> Result<Self> {
+    fn begin(mut self, count: usize) -> Result<Self, S::Error> {
         self.count(count).map(|()| self)
     }
+}
+
+#[inline(always)]
+fn known_length<S: Sink>(items: Option<usize>) -> Result<usize, S::Error> {
+    items
+        .or((!S::WANTS_BYTES).then_some(0))
+        .ok_or_else(|| S::error(Error::SerializeSeqLengthUnknown))
 }
 
 /// Gives each seven of 28 bits a byte.
@@ -102,12 +138,12 @@ fn spread(number: u32) -> u32 {
 macro_rules! write_numbers {
     ($($unsigned:ident $write_unsigned:ident $signed:ident $write_signed:ident)*) => {$(
         #[inline(always)]
-        fn $write_unsigned(mut self, value: $unsigned) -> Result<()> {
+        fn $write_unsigned(mut self, value: $unsigned) -> Result<(), S::Error> {
             self.number(value.into())
         }
 
         #[inline(always)]
-        fn $write_signed(self, value: $signed) -> Result<()> {
+        fn $write_signed(self, value: $signed) -> Result<(), S::Error> {
             self.$write_unsigned((value << 1 ^ value >> ($signed::BITS - 1)).cast_unsigned())
         }
     )*};
@@ -117,7 +153,7 @@ macro_rules! write_numbers {
 macro_rules! methods {
     ($($name:ident$(<$value:ident>)?($own:ident $(, $argument:tt: $type:ty)*) -> $ok:ty = $body:expr;)*) => {$(
         #[inline(always)]
-        fn $name$(<$value: Serialize + ?Sized>)?($own $(, $argument: $type)*) -> Result<$ok> {
+        fn $name$(<$value: Serialize + ?Sized>)?($own $(, $argument: $type)*) -> Result<$ok, S::Error> {
             $body
         }
     )*};
@@ -125,7 +161,7 @@ macro_rules! methods {
 
 impl<S: Sink> Serializer for Writer<'_, S> {
     type Ok = ();
-    type Error = Error;
+    type Error = S::Error;
     type SerializeSeq = Self;
     type SerializeTuple = Self;
     type SerializeTupleStruct = Self;
@@ -165,7 +201,7 @@ impl<S: Sink> Serializer for Writer<'_, S> {
         serialize_newtype_variant<T>(self, _: &str, variant: u32, _: &str, value: &T) -> () =
             value.serialize(self.begin(variant as usize)?);
         serialize_seq(self, items: Option<usize>) -> Self =
-            self.begin(items.ok_or(Error::SerializeSeqLengthUnknown)?);
+            self.begin(known_length::<S>(items)?);
         serialize_map(self, entries: Option<usize>) -> Self = self.serialize_seq(entries);
         serialize_tuple(self, _: usize) -> Self = Ok(self);
         serialize_tuple_struct(self, _: &str, _: usize) -> Self = Ok(self);
@@ -176,40 +212,50 @@ impl<S: Sink> Serializer for Writer<'_, S> {
             self.begin(variant as usize);
     }
 
-    fn collect_str<T: Display + ?Sized>(self, value: &T) -> Result<()> {
+    fn collect_str<T: Display + ?Sized>(self, value: &T) -> Result<(), S::Error> {
+        if !S::WANTS_BYTES {
+            return Ok(());
+        }
         let mut bytes = 0;
-        let counted = write!(Pieces(|piece: &str| (bytes += piece.len(), Ok(())).1), "{value}");
+        let counted = write!(Pieces(|piece: &str| (bytes += piece.len(), true).1), "{value}");
         let Writer(sink) =
-            self.begin(counted.map(|()| bytes).map_err(|_| Error::CollectStrError)?)?;
-        write!(Pieces(|piece: &str| sink.put(piece.as_bytes())), "{value}")
-            .map_err(|_| Error::CollectStrError)
+            self.begin(counted.map(|()| bytes).map_err(|_| S::error(Error::CollectStrError))?)?;
+        write!(Pieces(|piece: &str| sink.put(piece.as_bytes()).is_ok()), "{value}")
+            .map_err(|_| S::error(Error::CollectStrError))
     }
 }
 
-/// Is given formatted text piece by piece.
+/// Is given formatted text piece by piece, and says whether it has taken each.
 struct Pieces<F>(F);
 
-impl<F: FnMut(&str) -> Result<()>> Write for Pieces<F> {
+impl<F: FnMut(&str) -> bool> Write for Pieces<F> {
     fn write_str(&mut self, piece: &str) -> fmt::Result {
-        self.0(piece).map_err(|_| fmt::Error)
+        self.0(piece).then_some(()).ok_or(fmt::Error)
     }
 }
 
 macro_rules! write_parts {
-    ($($trait:ident $($method:ident($($name:ty)?))*;)*) => {$(
+    ($($trait:ident $($method:ident($($name:ty)?))* $(, $skip:ident)?;)*) => {$(
         impl<S: Sink> ser::$trait for Writer<'_, S> {
             type Ok = ();
-            type Error = Error;
+            type Error = S::Error;
 
             $(
                 #[inline(always)]
-                fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? value: &T) -> Result<()> {
+                fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? value: &T) -> Result<(), S::Error> {
                     value.serialize(Writer(&mut *self.0))
                 }
             )*
 
+            $(
+                #[inline(always)]
+                fn $skip(&mut self, field: &'static str) -> Result<(), S::Error> {
+                    S::skip(field)
+                }
+            )?
+
             #[inline(always)]
-            fn end(self) -> Result<()> {
+            fn end(self) -> Result<(), S::Error> {
                 Ok(())
             }
         }
@@ -222,6 +268,6 @@ write_parts! {
     SerializeTupleStruct serialize_field();
     SerializeTupleVariant serialize_field();
     SerializeMap serialize_key() serialize_value();
-    SerializeStruct serialize_field(&'static str);
-    SerializeStructVariant serialize_field(&'static str);
+    SerializeStruct serialize_field(&'static str), skip_field;
+    SerializeStructVariant serialize_field(&'static str), skip_field;
 }

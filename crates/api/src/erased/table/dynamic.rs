@@ -6,9 +6,7 @@ use std::any::TypeId;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::order::KeyOrder;
 use super::{Cells, TableSchema, TypedTable, Visit, check_row_bytes, misfit};
 use crate::columns::{Cell, Column, ColumnKind, Fields, OwnedCell, RowError, StoredForm, convert};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId};
@@ -61,29 +59,11 @@ impl TableSchema {
     pub(crate) fn of_definition(id: TableId, table: TableDefinition) -> Result<Self, String> {
         let TableDefinition { name, columns, key_columns, parent_columns, fillers, check } = table;
         let stored_forms = Vec::from_iter(columns.iter().map(form_of));
-        let order = |count| KeyOrder::new(count, &columns[..key_columns], &stored_forms);
-        Ok(Self {
-            id,
-            name,
-            name_hash: xxh3_64(name.as_bytes()),
-            types: TypeId::of::<Dynamic>(),
-            key_type: TypeId::of::<Dynamic>(),
-            known_types: Default::default(),
-            first_element_form: stored_forms[0].clone(),
-            key_column_count: key_columns,
-            lifetime: None,
-            reads_back: false,
-            order: parent_columns.map(order).transpose()?,
-            columns,
-            stored_forms,
-            typed: Arc::new(Dynamic { check, fillers }),
-            is_system: false,
-            timers: None,
-            generator: None,
-            index: None,
-            indexes: Vec::new(),
-            placement: Default::default(),
-        })
+        let typed = Arc::new(Dynamic { check, fillers });
+        let types = (TypeId::of::<Dynamic>(), TypeId::of::<Dynamic>());
+        let mut schema = Self::plain(id, name, (columns, stored_forms, key_columns), types, typed);
+        parent_columns.map(|count| schema.order_under(count)).transpose()?;
+        Ok(schema)
     }
 
     /// Whether it is defined by its columns.

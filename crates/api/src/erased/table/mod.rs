@@ -75,40 +75,63 @@ impl TableSchema {
         }
         let columns = columns::trace::<K, R>(table.key_columns)?;
         let stored_forms = forms::of::<K, R>(&columns, table.key_columns.len());
+        let (types, key_type) = (TypeId::of::<Table<K, R>>(), TypeId::of::<K>());
+        let all_columns = (columns, stored_forms, table.key_columns.len());
         let mut schema = Self {
-            id,
-            name: table.name,
             name_hash: table.name_hash,
-            types: TypeId::of::<Table<K, R>>(),
-            key_type: TypeId::of::<K>(),
-            known_types: KnownTypes::default(),
-            columns,
-            stored_forms,
             first_element_form: StoredForm::at::<K>(&[0]),
-            key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
             reads_back: table.reads_back,
-            order: None,
-            typed: Arc::new(table),
-            is_system: false,
-            timers: None,
-            generator: None,
-            index: None,
-            indexes: Vec::new(),
-            placement: Default::default(),
+            ..Self::plain(id, table.name, all_columns, (types, key_type), Arc::new(table))
         };
         if let Some(parent_columns) = table.parent_columns {
             if table.placement.is_some() {
                 return Err("an ordered table is placed by its parent; remove placed_by".into());
             }
-            let order = KeyOrder::new(parent_columns, schema.key_columns(), &schema.stored_forms);
-            schema.order = Some(order?);
+            schema.order_under(parent_columns)?;
         }
         schema.placement = (table.placement.is_some(), schema.sample_keys(&schema));
         if schema.placement.1 != schema.sample_keys(&schema) {
             return Err("its key's stored form and placement must depend on the key alone".into());
         }
         Ok(schema)
+    }
+
+    /// A table with no options, given its columns, their forms, and how many are in its key.
+    fn plain(
+        id: TableId,
+        name: &'static str,
+        (columns, stored_forms, key_column_count): (Vec<Column>, Vec<StoredForm>, usize),
+        (types, key_type): (TypeId, TypeId),
+        typed: Arc<dyn TypedTable>,
+    ) -> Self {
+        Self {
+            id,
+            name,
+            name_hash: xxh3_64(name.as_bytes()),
+            types,
+            key_type,
+            known_types: KnownTypes::default(),
+            columns,
+            first_element_form: stored_forms.first().cloned().unwrap_or_default(),
+            stored_forms,
+            key_column_count,
+            lifetime: None,
+            reads_back: false,
+            order: None,
+            typed,
+            is_system: false,
+            timers: None,
+            generator: None,
+            index: None,
+            indexes: Vec::new(),
+            placement: Default::default(),
+        }
+    }
+
+    fn order_under(&mut self, parent_columns: usize) -> Result<(), String> {
+        self.order = Some(KeyOrder::new(parent_columns, self.key_columns(), &self.stored_forms)?);
+        Ok(())
     }
 
     /// How this table stores and places some keys that are made up for the columns of `other`.

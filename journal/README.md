@@ -183,6 +183,8 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
 - [zones](zones.md): who knows the zones, and steps that each bear the loss of one.
 - [waits-when-a-zone-dies](waits-when-a-zone-dies.md): where the wait goes when a zone dies or returns, and why nodes looped through state syncs.
+- [an-epochs-messages](an-epochs-messages.md): fewer threads for the mesh, returns that ride along, and longer epochs on many shards.
+- [congestion-collapse](congestion-collapse.md): five ways in which a slow order log got more to carry, and three copies of a batch in place of five.
 - [partial-failures](partial-failures.md): waits timed on a simulated clock, hedged appends, quicker reconfigurations, and what an epoch costs.
 - [planned-changes](planned-changes.md): a resize or an activation takes 20 requests in a row, and not 80, on the same one recovery path.
 - [zones-on-separate-machines](zones-on-separate-machines.md): lost zones at 600,000 events/s, an outage of the store, and the top rate.

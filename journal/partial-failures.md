@@ -21,7 +21,7 @@ These are the longest waits in ms, over two or three seeds each.
 | a zone flaps | 449 to 480 | 356 to 417 | |
 | a slow log server or fsync | 21 to 73 | 12 to 73 | Nothing was wrong. |
 | a node stands still for 300 ms of every 500 | 192 to 282, with a p99 of 130 to 148 | 127 to 148, with a p99 of 11 | it stays out of the metadata after a pause |
-| a zone loses 5% of its packets | 611 to 631 | 392 to 628 | **Not cured.** |
+| a zone loses 5% of its packets | 611 to 631 | 34 to 207, in ten seeds | its nodes leave their clients to their siblings |
 | a resize | about 3,000 | 1,064 to 1,078 | see below |
 | an activation | about 3,000 | 910 to 949 | see below |
 
@@ -67,9 +67,10 @@ inside one of those zones would then be sent to the other for good, where today 
 
 The ledger itself hardly notices, as payloads have two senders and the log a quorum elsewhere. The waits are on the clients'
 own connections. TCP resends a lone packet after 200 ms and then after 400, and one request in 400 is lost twice. A
-lower `TCP_RTO_MIN_US` would help only what the node sends. The cure is for a node to read the retransmissions of its
-mesh links, and send its clients to a sibling. That must not fire when overload makes every node retransmit, and we had no
-machines on which to try it.
+lower `TCP_RTO_MIN_US` would help only what the node sends. So a node reads the retransmissions of its mesh links from
+`TCP_INFO`. If 1% are lost on most links, and a sibling says that its own are not, it leaves the metadata. In overload both
+replicas lose packets, and neither leaves. On loopback, busy links resent about one packet in 500, all needlessly, so those
+that the receiver reports as duplicates do not count. The cure took seeds 9 and 24 from 636 and 407 ms to 140 and 207.
 
 ## A reconfiguration
 

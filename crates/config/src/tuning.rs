@@ -45,8 +45,8 @@ pub struct Tuning {
     pub allow_exceeding_memory: bool,
     /// The cores that each node should count on. By default, all that it may use.
     pub cores: Option<usize>,
-    /// The least time between two epochs. By default 10, or 2 on an embedded ledger, if epochs are
-    /// full, or if the last has run and there is no outside Kafka.
+    /// The least time between two epochs. By default 10, and up to 30 on many shards. It is 2 on an
+    /// embedded ledger, if epochs are full, or if the last has run and there is no outside Kafka.
     pub epoch_interval_ms: Option<u64>,
     /// About the most events in an epoch, shared among the lanes by their load.
     /// By default 131,072, and never over 16,384 a lane.

@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub open: BTreeMap<Epoch, OpenEpoch>,
     /// The window reaches at least this far, for the sake of a build that waits to be named.
     pub window_widened_to: Epoch,
+    /// Up to this epoch, the next is likely to wait until the owners have stored its rows.
+    pub settling_is_urgent_until: Epoch,
     /// As [`Trace::skipped_bytes`].
     pub skipped_bytes: u64,
     pub builds: Builds,
@@ -110,6 +112,12 @@ impl Context {
     /// the plans of all epochs before it are here.
     pub fn is_beyond_configuration(&self, epoch: Epoch) -> bool {
         self.last.is_some_and(|last| epoch > last)
+    }
+
+    /// Notes an epoch that needs the one before it settled. Such epochs seldom come alone.
+    pub fn note_serial(&mut self, epoch: Epoch) {
+        let until = epoch.plus(self.settings().window_epochs);
+        self.settling_is_urgent_until = self.settling_is_urgent_until.max(until);
     }
 
     pub fn learn_begun(&mut self, epoch: Epoch) {

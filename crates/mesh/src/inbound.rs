@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -18,9 +19,11 @@ use ledgerline_engine::Input;
 use ledgerline_protocol::Message;
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers};
+use ledgerline_support::wire;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -77,19 +80,22 @@ impl Listener {
         self.0.lock().take();
     }
 
-    /// Serves the port for as long as it is polled.
-    pub async fn serve(self: Arc<Self>, shared: Arc<Shared>) {
+    /// Serves the port for as long as it is polled. Peers are read on these [threads](wire) in turn.
+    pub async fn serve(self: Arc<Self>, shared: Arc<Shared>, wires: Range<usize>) {
         let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
         let mut strangers = Strangers::new(strangers_beside(shared.links.len()));
         let mut peers = BTreeMap::new();
         let mut reported = BTreeMap::new();
+        let mut threads = wires.cycle().map(wire);
         loop {
             tokio::select! {
                 biased;
                 Some(_) = connections.join_next() => {}
                 Some(ended) = handshakes.join_next() => match ended {
                     Ok((_, Ok((dialler, socket)))) => {
-                        let task = connections.spawn(receive(socket, dialler, shared.clone()));
+                        let received = receive(socket, dialler, shared.clone());
+                        let thread = threads.next().expect("they take turns for ever");
+                        let task = connections.spawn_on(received, thread);
                         let seats = || Seats::new(CONNECTIONS_PER_PEER);
                         peers.entry(dialler.peer).or_insert_with(seats).take(task);
                     }
@@ -176,8 +182,11 @@ fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refus
     }
 }
 
-async fn receive(socket: Socket, dialler: Dialler, shared: Arc<Shared>) {
+async fn receive(mut socket: Socket, dialler: Dialler, shared: Arc<Shared>) {
     let peer = dialler.peer;
+    if let Err(error) = ledgerline_security::move_to(&Handle::current(), &mut socket) {
+        tracing::debug!("the connection from {peer} stays with the port's thread: {error}");
+    }
     shared.links[&peer].peer_is_up();
     let (reader, writer) = ledgerline_security::split(socket);
     let pulse = Pulse::raising(shared.bulletins.sign_of_life(peer));

@@ -17,6 +17,7 @@ mod inbound;
 mod intake;
 mod kept;
 mod link;
+mod losses;
 #[cfg(test)]
 mod pins;
 mod probe;
@@ -35,7 +36,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_engine::MeshCommand;
 use ledgerline_protocol::{LaneId, Message, NodeId, Pedigree};
 use ledgerline_security::{Acceptor, Connector};
-use ledgerline_support::{Bulletins, Inputs};
+use ledgerline_support::{Bulletins, Inputs, MOST_WIRES, wire};
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 
@@ -46,6 +47,9 @@ use self::intake::Intake;
 use self::kept::Kept;
 use self::link::Link;
 pub use self::probe::{answer_probes, probe};
+
+/// The fewer threads there are, the more messages each handles when it wakes.
+const CORES_PER_WIRE: usize = 4;
 
 /// The mesh's bounds in memory and time.
 #[derive(Clone, Debug)]
@@ -116,8 +120,8 @@ struct Shared {
 }
 
 impl Mesh {
-    /// Listens at the address of the node that owns `bulletins`, and starts to dial its peers, on
-    /// the current tokio runtime. Kept payloads spill into `dir`, which is made when it is first
+    /// Listens at the address of the node that owns `bulletins`, and starts to dial its peers. It
+    /// needs a tokio runtime. Kept payloads spill into `dir`, which is made when it is first
     /// needed. Peers must have the same identity, and know of as many cases of poison events.
     /// They get each message with the pedigree.
     pub fn start(
@@ -160,26 +164,42 @@ impl Mesh {
         });
         let kept = Kept::start(shared.clone(), dir)?;
         let mut tasks = JoinSet::new();
-        tasks.spawn(listener.clone().serve(shared.clone()));
+        // A step's messages leave together, and so do those that arrive, but not both at once.
+        let wires = config.cores().div_ceil(CORES_PER_WIRE).min(MOST_WIRES);
+        let (readers, writers) = (0..wires.div_ceil(2), wires / 2..wires);
+        tasks.spawn(listener.clone().serve(shared.clone(), readers));
         for outgoing in [shared.bulletins.outgoing(), shared.bulletins.outgoing_beats()] {
-            tasks.spawn(shared.clone().carry_bulletins(outgoing));
+            tasks.spawn_on(shared.clone().carry_bulletins(outgoing), wire(0));
         }
-        tasks.spawn(shared.clone().carry_records(shared.bulletins.own_records.subscribe()));
-        for &peer in shared.links.keys() {
+        let records = shared.bulletins.own_records.subscribe();
+        tasks.spawn_on(shared.clone().carry_records(records), wire(0));
+        for (&peer, thread) in shared.links.keys().zip(writers.cycle().map(wire)) {
             let shared = shared.clone();
-            tasks.spawn(async move { shared.links[&peer].run(&shared).await });
+            tasks.spawn_on(async move { shared.links[&peer].run(&shared).await }, thread);
         }
         Ok(Mesh { shared, kept, listener, _tasks: tasks })
     }
 
     /// Does what the engine asks, without waiting for any socket or disk.
     pub fn handle(&self, command: MeshCommand) {
+        self.handle_all([command]);
+    }
+
+    /// Likewise for several commands. The messages for one peer share a packet.
+    pub fn handle_all(&self, commands: impl IntoIterator<Item = MeshCommand>) {
+        let links = Vec::from_iter(commands.into_iter().filter_map(|it| self.carry_out(it)));
+        links.into_iter().for_each(Link::wake);
+    }
+
+    /// Gives the link that has to be woken, if any.
+    fn carry_out(&self, command: MeshCommand) -> Option<&Link> {
         match command {
-            MeshCommand::Send(peer, message) => self.shared.send(peer, &message),
+            MeshCommand::Send(peer, message) => return self.shared.queue(peer, &message),
             MeshCommand::Keep(payload) => self.kept.keep(payload),
             MeshCommand::Resend(peer, names) => self.kept.resend(peer, names),
             MeshCommand::Retire(epoch) => self.kept.retire(epoch),
         }
+        None
     }
 
     /// Whether the engine may go on, which it may not while the disk is far behind the payloads
@@ -226,10 +246,16 @@ impl Shared {
     }
 
     fn send(&self, peer: NodeId, message: &Message) {
-        let Some(link) = self.links.get(&peer) else { return };
-        if let Err(error) = link.send(message) {
-            self.inputs.fail(error.context(format!("cannot send to {peer}")));
-        }
+        self.queue(peer, message).into_iter().for_each(Link::wake);
+    }
+
+    /// Gives the link, if it has to be woken.
+    fn queue(&self, peer: NodeId, message: &Message) -> Option<&Link> {
+        let link = self.links.get(&peer)?;
+        let fail = |error: anyhow::Error| {
+            self.inputs.fail(error.context(format!("cannot send to {peer}")))
+        };
+        link.queue(message).map_err(fail).ok()?.then_some(link)
     }
 }
 

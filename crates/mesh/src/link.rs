@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::handshake::{Refusal, blame_certificates};
+use super::losses::Losses;
 use super::pulse::{PATIENCE, Pulse};
 use super::{MeshReport, Shared, frame};
 
@@ -85,24 +87,25 @@ impl Link {
         Link { peer, address, bound_bytes, queue, write_now, dial_now }
     }
 
-    /// Queues a message, or drops it. Fails only if no frame can hold it.
-    pub fn send(&self, message: &Message) -> anyhow::Result<()> {
+    /// Queues a message, or drops it, and says whether to [wake](Self::wake) the link. Fails only if no
+    /// frame can hold it.
+    pub fn queue(&self, message: &Message) -> anyhow::Result<bool> {
         let mut queue = self.queue.lock();
         if !queue.has_room(self.bound_bytes) {
             queue.dropped_messages += 1;
-            return Ok(());
+            return Ok(false);
         }
         if matches!(message, Message::Payload(payload) if !queue.waiting_names.insert(payload.name))
         {
-            return Ok(());
+            return Ok(false);
         }
         let was_empty = queue.waiting.bytes() == 0;
         frame::encode(message, queue.format, &mut queue.waiting)?;
-        drop(queue);
-        if was_empty {
-            self.write_now.notify_one();
-        }
-        Ok(())
+        Ok(was_empty)
+    }
+
+    pub fn wake(&self) {
+        self.write_now.notify_one();
     }
 
     /// Whether this payload would be sent, and so is worth reading from disk.
@@ -140,6 +143,7 @@ impl Link {
     async fn connect_and_send(&self, shared: &Shared) -> anyhow::Result<Infallible> {
         let interval = shared.limits.heartbeat_interval;
         let socket = dial(&self.address, interval * PATIENCE).await?;
+        let losses = Losses::of(socket.as_raw_fd());
         let introduced = async {
             let mut socket = shared.connector.secure(socket, &self.address).await?;
             let format = shared.credentials.introduce(&mut socket, self.peer).await?;
@@ -157,13 +161,18 @@ impl Link {
         let pulse = Pulse::default();
         tokio::select! {
             biased;
-            ended = self.write(writer) => ended,
+            ended = self.write(writer, losses, shared) => ended,
             ended = hear_heartbeats(reader, &pulse) => ended,
             ended = self.watch(&pulse, interval) => ended,
         }
     }
 
-    async fn write(&self, mut socket: impl AsyncWrite + Unpin) -> anyhow::Result<Infallible> {
+    async fn write(
+        &self,
+        mut socket: impl AsyncWrite + Unpin,
+        mut losses: Losses,
+        shared: &Shared,
+    ) -> anyhow::Result<Infallible> {
         let mut frames = Frames::default();
         loop {
             self.write_now.notified().await;
@@ -175,6 +184,9 @@ impl Link {
             }
             frames.write_to(&mut socket).await?;
             self.queue.lock().writing_bytes = 0;
+            if losses.are_mounting() {
+                shared.bulletins.note_losses(self.peer);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ const NOTICE: u8 = 0;
 const BEAT: u8 = 1;
 /// How many records may wait to be passed on.
 const RECORDS: usize = 64;
+const LOSSY_FOR: Duration = Duration::from_secs(1);
 
 /// What a node that serves topics says about itself many times a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct Beat {
     pub is_fit: bool,
     /// Whether it takes some peer for down, and so may coordinate that one's consumer groups.
     pub misses_a_peer: bool,
+    /// Whether most of its links lose packets.
+    pub is_lossy: bool,
     /// The newest epoch that it has done.
     pub done: Epoch,
 }
@@ -122,13 +125,14 @@ pub struct Bulletins {
     beat: watch::Sender<Bytes>,
     beats: watch::Sender<BTreeMap<NodeId, Beat>>,
     hang_ups: watch::Sender<BTreeSet<NodeId>>,
+    losses: watch::Sender<BTreeMap<NodeId, Instant>>,
     signs_of_life: watch::Sender<BTreeMap<NodeId, Arc<AtomicBool>>>,
 }
 
 impl Bulletins {
     /// None has been sent or heard at first.
     pub fn new(own: NodeId) -> Bulletins {
-        let (outgoing, latest, notice, notices, beat, beats, hang_ups, signs_of_life) =
+        let (outgoing, latest, notice, notices, beat, beats, hang_ups, losses, signs_of_life) =
             Default::default();
         let [own_records, siblings_records] = [(); 2].map(|()| broadcast::Sender::new(RECORDS));
         Bulletins {
@@ -142,6 +146,7 @@ impl Bulletins {
             beat,
             beats,
             hang_ups,
+            losses,
             signs_of_life,
         }
     }
@@ -171,8 +176,8 @@ impl Bulletins {
     }
 
     /// Sends this node's beat to the others.
-    pub fn send_beat(&self, Beat { is_fit, misses_a_peer, done }: Beat) {
-        let flags = u8::from(is_fit) | u8::from(misses_a_peer) << 1;
+    pub fn send_beat(&self, Beat { is_fit, misses_a_peer, is_lossy, done }: Beat) {
+        let flags = u8::from(is_fit) | u8::from(misses_a_peer) << 1 | u8::from(is_lossy) << 2;
         self.beat.send_replace([&[BEAT, flags][..], &done.0.to_le_bytes()].concat().into());
     }
 
@@ -191,6 +196,16 @@ impl Bulletins {
     pub fn take_signs_of_life(&self) -> BTreeSet<NodeId> {
         let all = self.signs_of_life.borrow();
         all.iter().filter(|(_, flag)| flag.swap(false, Relaxed)).map(|(&node, _)| node).collect()
+    }
+
+    /// Says that the link to a node is losing packets.
+    pub fn note_losses(&self, to: NodeId) {
+        self.losses.send_modify(|all| _ = all.insert(to, Instant::now()));
+    }
+
+    /// Of how many links that has been said lately.
+    pub fn lossy_links(&self) -> usize {
+        self.losses.borrow().values().filter(|at| at.elapsed() < LOSSY_FOR).count()
     }
 
     /// Says that the connection on which a node's beats came has ended.
@@ -220,7 +235,8 @@ impl Bulletins {
         if let [BEAT, flags, rest @ ..] = &bulletin[..] {
             let done = rest.first_chunk().map(|done| Epoch(u64::from_le_bytes(*done)));
             let heard = done.map(|done| {
-                (from, Beat { is_fit: flags & 1 != 0, misses_a_peer: flags & 2 != 0, done })
+                let [is_fit, misses_a_peer, is_lossy] = [1, 2, 4].map(|bit| flags & bit != 0);
+                (from, Beat { is_fit, misses_a_peer, is_lossy, done })
             });
             return self.beats.send_modify(|all| all.extend(heard));
         }

@@ -17,6 +17,7 @@ mod tasks;
 mod time_split;
 pub mod uncached;
 mod versioned;
+mod wires;
 
 pub use alert::{Alert, HeldResults, SourceLag};
 pub use bulletins::{Beat, Bulletins, CountedTime, Notice, TimeBasis};
@@ -28,3 +29,4 @@ pub use output_pages::{
 pub use tasks::{Tasks, supervise};
 pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
 pub use versioned::{Versioned, check_version};
+pub use wires::{MOST_WIRES, wire};

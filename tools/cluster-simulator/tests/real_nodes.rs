@@ -151,10 +151,9 @@ fn no_event_waits_half_a_second_in_a_resize_or_an_activation() {
     }
 }
 
-/// Of the seeds that are left out, 9 and 24 have a lossy zone, which is a known issue.
 #[test]
 fn no_event_waits_half_a_second_while_a_zone_link_or_process_is_dead_slow_or_cut_off() {
-    for (seeds, loads) in [("0..9", 9), ("10..13", 3), ("15..24", 9), ("25..28", 3)] {
+    for (seeds, loads) in [("0..13", 13), ("15..28", 13)] {
         expect_paths(&simulate(&[seeds, "--waits"]), &["loads timed"], loads);
     }
 }

@@ -143,7 +143,7 @@ unsafe fn futex(address: usize, operation: c_int, value: u32, time: *const times
 
 /// Sockets, `epoll` and `eventfd`. All of them are non-blocking, and only IPv4 has addresses.
 #[expect(non_upper_case_globals, reason = "these are the C library's names")]
-unsafe fn of_descriptor(number: c_long, [a, b, c, d, ..]: Arguments) -> Option<Outcome> {
+unsafe fn of_descriptor(number: c_long, [a, b, c, d, e, _]: Arguments) -> Option<Outcome> {
     let os = kernel();
     // SAFETY: each arm takes the arguments as its system call defines them.
     unsafe {
@@ -203,6 +203,14 @@ unsafe fn of_descriptor(number: c_long, [a, b, c, d, ..]: Arguments) -> Option<O
             }),
             SYS_getsockname | SYS_getpeername => {
                 os.port(id, number == SYS_getpeername).map(|port| write_address(b, c, port))
+            }
+            SYS_getsockopt if (b as c_int, c as c_int) == (IPPROTO_TCP, TCP_INFO) => {
+                let words = std::slice::from_raw_parts_mut(
+                    d as *mut u32,
+                    *(e as *const socklen_t) as usize / 4,
+                );
+                os.describe_connection(id, words);
+                Ok(0)
             }
             SYS_getsockopt => {
                 let wants_error = (b as c_int, c as c_int) == (SOL_SOCKET, SO_ERROR);

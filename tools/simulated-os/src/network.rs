@@ -60,6 +60,9 @@ pub struct Socket {
     unread_bytes: usize,
     is_on_agenda: bool,
     retransmissions: u32,
+    /// Since it was opened.
+    sent_packets: u32,
+    lost_packets: u32,
     /// When its oldest packet is next tried, if that was lost and no later one has shown the gap.
     retry: Option<Appointment>,
 }
@@ -137,6 +140,15 @@ impl Kernel {
 
     pub fn error_of(&mut self, id: ObjectId) -> c_int {
         self.socket(id).error
+    }
+
+    /// Fills in as much of Linux's `tcp_info` as nodes read.
+    pub fn describe_connection(&mut self, id: ObjectId, words: &mut [u32]) {
+        const TOTAL_RETRANS: usize = 25;
+        const DATA_SEGS_OUT: usize = 39;
+        words.fill(0);
+        words[TOTAL_RETRANS] = self.socket(id).lost_packets;
+        words[DATA_SEGS_OUT] = self.socket(id).sent_packets;
     }
 
     pub fn readiness(&mut self, id: ObjectId) -> c_int {
@@ -240,6 +252,7 @@ impl Kernel {
     fn transmit(&mut self, id: ObjectId, packet: Packet) {
         let due = self.now + self.delay(self.weather.network);
         self.socket(id).in_flight.push_back((due, packet));
+        self.socket(id).sent_packets += 1;
         if !std::mem::replace(&mut self.socket(id).is_on_agenda, true) {
             self.schedule(due, Event::Deliver(id));
         } else if self.socket(id).retry.is_some() && !self.loses_packet(id) {
@@ -272,6 +285,7 @@ impl Kernel {
         }
         let round_trip = self.weather.network * 2;
         let socket = self.socket(id);
+        socket.lost_packets += u32::from(is_lost);
         let is_first_loss = is_lost && socket.retransmissions == 0;
         let is_gap_shown = is_first_loss && socket.in_flight.len() > 1;
         let back_off = FIRST_RETRANSMISSION * (1 << socket.retransmissions.min(MOST_DOUBLINGS));

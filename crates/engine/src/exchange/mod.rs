@@ -40,6 +40,9 @@ pub(crate) struct Exchange {
     news: BTreeSet<Epoch>,
     /// Digests go out once an epoch, as nothing waits for them.
     digests: BTreeMap<NodeId, Vec<(Name, u64)>>,
+    /// What waits to travel with the next payload for each node, and when it leaves at the latest.
+    riders: BTreeMap<NodeId, Vec<Message>>,
+    riders_leave_at: Option<Duration>,
     /// How many payloads are kept for each epoch after the complete checkpoint, and in all.
     kept_counts: BTreeMap<Epoch, u64>,
     kept_count: u64,
@@ -79,6 +82,8 @@ impl Exchange {
             ask_at: Duration::MAX,
             news: BTreeSet::new(),
             digests: BTreeMap::new(),
+            riders: BTreeMap::new(),
+            riders_leave_at: None,
             kept: BTreeMap::new(),
             kept_bytes: 0,
             kept_counts: BTreeMap::new(),

@@ -153,7 +153,7 @@ impl Exchange {
     }
 
     pub fn deadline(&self) -> Duration {
-        self.ask_at
+        self.riders_leave_at.map_or(self.ask_at, |at| at.min(self.ask_at))
     }
 
     /// What other shards still owe for an epoch.

@@ -239,10 +239,14 @@ impl Roles {
             scans.extend(its_scans.into_iter().map(|scan| (lane, scan)));
             busy_lanes.extend((transactions > 0).then_some(lane));
         }
+        let has_scans = !scans.is_empty();
         (duties.facts, self.known) = (Some(facts), epoch);
         self.owner.handle_keys(facts, (&keys, scans), shard)?;
         if facts.boundary.is_checkpoint() && !planted!("marks-outlast-a-checkpoint") {
             self.checkpoint = epoch;
+        }
+        if facts.boundary.is_checkpoint() || facts.may_have_scopes() || has_scans {
+            shard.context.note_serial(epoch);
         }
         shard.learn_of(epoch, facts.boundary, (facts.time, facts.calendar));
         let trace = shard.context.trace(epoch);

@@ -104,6 +104,7 @@ impl Replica {
             set_aside: Epoch(0),
             awaits_uploads: false,
             window_widened_to: Epoch(0),
+            settling_is_urgent_until: done,
             skipped_bytes: 0,
             last: None,
             configuration_is_over: false,
@@ -326,6 +327,9 @@ impl Replica {
         let OpenEpoch { mut trace, shown, .. } = oldest.remove();
         self.saving.keep_shown(shown);
         let (time, calendar) = (trace.time, trace.calendar);
+        if trace.rounds > 0 || trace.later_slices > 0 {
+            context.note_serial(epoch);
+        }
         trace.skipped_bytes = std::mem::take(&mut context.skipped_bytes);
         trace.held_back = std::mem::take(&mut self.held_back);
         let (mut lanes, mut results) = batches.close(epoch);
@@ -364,6 +368,7 @@ impl Replica {
 
     fn keep_time(&mut self) {
         let now = self.shard.context.now;
+        self.shard.exchange.send_overdue(&mut self.shard.context);
         self.shard.exchange.ask_for_overdue(&mut self.shard.context);
         if self.tell_progress_at <= now {
             self.tell_progress_at = now + self.shard.context.settings().progress_interval;
@@ -396,7 +401,7 @@ impl Replica {
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
             finished: context.done.min(context.builds.agreed_through()).max(context.complete),
-            interval: self.cadence.interval(context.settings().epoch_interval),
+            interval: self.cadence.interval(context.settings(), context.layout().shards),
             saved: self.shard.exchange.peers.saved_everywhere(context),
             is_short: unsaved_bytes > most / 2,
             has_backlog: self.backlog,

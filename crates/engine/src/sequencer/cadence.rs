@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::Settings;
+
 use crate::Trace;
 
 /// A slower stage is a stall, and counts as only this long.
@@ -12,6 +14,10 @@ const EPOCHS_BEING_ORDERED: u32 = 3;
 
 /// Epochs begin so that about this many are lent at once.
 const LENT_EPOCHS_IN_USE: u32 = 4;
+
+/// In each epoch a node exchanges several messages with every other. Unless the interval is set, it
+/// grows with the shards, so that this takes no growing share of a node's time.
+const INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Cadence {
@@ -37,8 +43,13 @@ impl Cadence {
 
     /// Epochs lend one after another, so begun any faster than rows come back they would only queue.
     /// And brokers pay per request, so when they are slow, fewer and larger epochs relieve them.
-    pub fn interval(&self, least: Duration) -> Duration {
-        least.max(self.round_trip + least / 3).max(self.ordering)
+    pub fn interval(&self, settings: &Settings, shards: u16) -> Duration {
+        let least = settings.epoch_interval;
+        let affordable = match settings.hurries_full_batches {
+            true => (INTERVAL_PER_SHARD * u32::from(shards)).min(LONGEST_INTERVAL),
+            false => Duration::ZERO,
+        };
+        least.max(self.round_trip + least / 3).max(self.ordering).max(affordable)
     }
 }
 

@@ -36,6 +36,9 @@ const MOST_DOUBLINGS: u32 = 4;
 /// A full batch waits only this long, so that lanes hear of an epoch before they begin the next.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(2);
 
+/// So many shards begin an epoch one after another, within half an interval. All others come then.
+const STAGGERED_SHARDS: u16 = 4;
+
 /// A lone node cuts a burst into batches of no fewer events than this.
 const BURST_BATCH_EVENTS: usize = 4096;
 
@@ -220,6 +223,11 @@ impl Sequencer {
         self.is_leading(context) && !self.leadership.has_announced()
     }
 
+    /// Whether these are the very bytes that it has appended, and not a copy.
+    pub fn has_made(&self, record: &Bytes) -> bool {
+        self.under_way.front().is_some_and(|ours| std::ptr::eq(&ours.record[..], &record[..]))
+    }
+
     pub fn deadline(&self) -> Duration {
         self.deadline
     }
@@ -365,8 +373,11 @@ impl Sequencer {
             least = least.min(HURRIED_INTERVAL);
         }
         let interval = if is_full || is_drained { least } else { pace.interval };
-        // Lanes take their turns a little apart, so that usually one begins and the others follow.
-        let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
+        // Each shard that begins an epoch tells all others. So the first few take their turns far enough
+        // apart that usually one begins, and the others have heard of it by their turn.
+        let shard = context.shard().0.min(STAGGERED_SHARDS);
+        let spread = if is_full { least / 8 } else { least / 2 };
+        let stagger = spread * u32::from(shard) / u32::from(STAGGERED_SHARDS);
         Some(wanted_at.max(context.begun_at + interval + stagger))
     }
 

@@ -125,7 +125,9 @@ impl Lane {
             }
             self.next_offset = offset + 1;
             receipts.inspect(|it| _ = it.enter(&mut self.claim));
-            let batch = Batch::decode(context.setup.ledger, &record).map_err(corrupt)?;
+            let decode =
+                if self.sequencer.has_made(&record) { Batch::decode_own } else { Batch::decode };
+            let batch = decode(context.setup.ledger, &record).map_err(corrupt)?;
             // Such a batch may hold events of a stream that this configuration does not have.
             context.configuration_is_over |= batch
                 .as_ref()

@@ -139,6 +139,19 @@ impl Batch {
 
     /// Reads a record. One that this ledger did not write is `None`, the same on every replica.
     pub fn decode(ledger: u64, bytes: &Bytes) -> Result<Option<Batch>, Malformed> {
+        Batch::decode_if(ledger, bytes, |digest, content| digest == xxh3_64(content))
+    }
+
+    /// Likewise for what [`Batch::encode`] has just returned, whose digest needs no check.
+    pub fn decode_own(ledger: u64, bytes: &Bytes) -> Result<Option<Batch>, Malformed> {
+        Batch::decode_if(ledger, bytes, |_, _| true)
+    }
+
+    fn decode_if(
+        ledger: u64,
+        bytes: &Bytes,
+        is_intact: fn(u64, &[u8]) -> bool,
+    ) -> Result<Option<Batch>, Malformed> {
         if bytes.len() < CONTENT_AT || !bytes.starts_with(MAGIC) {
             return Ok(None);
         }
@@ -159,7 +172,7 @@ impl Batch {
         let format = Format(Format::FIRST.0 + u32::from(version.saturating_sub(VERSION)));
         let stored_digest = bytes.slice_ref(reader.take(8)?);
         let digest = Reader(&format.decode(Medium::Batch, stored_digest, 0..8)).fixed()?;
-        if digest != xxh3_64(reader.0) {
+        if !is_intact(digest, reader.0) {
             return Err(Malformed("its digest is wrong"));
         }
         let (configuration, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);

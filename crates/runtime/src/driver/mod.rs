@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, TryRecvError, select_biased};
 use ledgerline_checkpoints::CheckpointStoreError;
-use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop, TimerSearch};
+use ledgerline_engine::{
+    Fetch, Input, Job, MeshCommand, Output, Replica, Report, Stop, TimerSearch,
+};
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
@@ -59,6 +61,8 @@ pub(crate) struct Shell {
     pub log: Arc<Log>,
     /// `None` for an embedded ledger.
     pub mesh: Option<Arc<Mesh>>,
+    /// The commands of the replica's present step, which the mesh gets together.
+    pub for_mesh: Vec<MeshCommand>,
     pub checkpointer: Checkpointer,
     pub workers: Workers,
     pub memory: MemoryGauge,
@@ -282,15 +286,18 @@ impl Driver {
                         tracing::warn!("{line}");
                     }
                 }
-                if let ControlFlow::Break(ending) =
-                    self.shell.carry_out(output, &mut self.replica, self.stored)
-                {
+                let outcome = self.shell.carry_out(output, &mut self.replica, self.stored);
+                if outcome.is_break() || !self.replica.has_output() {
+                    self.shell.flush_mesh();
+                }
+                if let ControlFlow::Break(ending) = outcome {
                     return Ok(ending);
                 }
                 if may_yield && !self.inputs.is_empty() {
                     break;
                 }
             }
+            self.shell.flush_mesh();
             if ran < self.replica.last_run() {
                 ran = self.replica.last_run();
                 self.shell.log.order.ran(ran);
@@ -348,8 +355,15 @@ impl Shell {
                 || self.spiller.is_disk_failing())
     }
 
+    fn flush_mesh(&mut self) {
+        let commands = self.for_mesh.drain(..);
+        if let Some(mesh) = &self.mesh {
+            mesh.handle_all(commands);
+        }
+    }
+
     fn carry_out(
-        &self,
+        &mut self,
         output: Output,
         replica: &mut Replica,
         stored: Epoch,
@@ -357,11 +371,7 @@ impl Shell {
         match output {
             Output::Log(command) if self.gateway.backups.lease.forbids(&command) => {}
             Output::Log(command) => self.log.handle(command),
-            Output::Mesh(command) => {
-                if let Some(mesh) = &self.mesh {
-                    mesh.handle(command);
-                }
-            }
+            Output::Mesh(command) => self.for_mesh.push(command),
             Output::Job(job) if job.is_large() => self.workers.large_jobs.run(job),
             Output::Job(job) => {
                 let rank = job.rank();

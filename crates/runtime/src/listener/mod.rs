@@ -103,7 +103,7 @@ impl Listener {
             stopping: stopping.clone(),
         };
         // Beats share the mesh's threads, so busy clients do not make the node seem dead.
-        let _view = AbortOnDropHandle::new(tokio::spawn(view.keep()));
+        let _view = AbortOnDropHandle::new(ledgerline_support::wire(0).spawn(view.keep()));
         let listener = Listener { broker: broker.clone(), stopping, threads: Some(threads), _view };
         let _entered = handle.enter();
         let socket = TcpListener::from_std(socket.into_std()?)?;

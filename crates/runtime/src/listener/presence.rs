@@ -61,6 +61,8 @@ pub(super) struct Sight {
     pub beats: BTreeMap<NodeId, Beat>,
     /// The peers from which anything else has come since then.
     pub heard: BTreeSet<NodeId>,
+    /// How many of its links to peers lose packets.
+    pub lossy_links: usize,
 }
 
 #[derive(Default)]
@@ -89,6 +91,9 @@ pub(super) struct Presence {
     /// How many of those it needs to be named.
     probation_ticks: u32,
     has_fit_sibling: bool,
+    is_lossy: bool,
+    /// Whether some fit sibling is not.
+    has_sound_sibling: bool,
     is_fit: bool,
     is_open: bool,
     may_be_a_stall: bool,
@@ -127,7 +132,9 @@ impl Presence {
         // A node that keeps pausing would have its clients leave and return each time.
         let was_dropped = self.waking_ticks > 0 && self.may_be_missed();
         self.waking_ticks = self.waking_ticks.saturating_sub(1);
-        if is_cut_off || self.lags || was_dropped {
+        // TCP resends a client's lone packet after 200 ms, and then after 400.
+        let steps_back = was_dropped || self.is_lossy && self.has_sound_sibling;
+        if is_cut_off || self.lags || steps_back {
             let doubled = self.probation_ticks << u32::from(self.is_fit);
             self.probation_ticks = doubled.clamp(*PROBATION_TICKS.start(), *PROBATION_TICKS.end());
         } else if self.well_ticks > FORGIVEN_TICKS {
@@ -135,8 +142,8 @@ impl Presence {
         }
         let is_well = has_caught_up && !must_close;
         self.well_ticks =
-            if must_close || was_dropped { 0 } else { self.well_ticks.saturating_add(1) };
-        self.is_fit &= !was_dropped;
+            if must_close || steps_back { 0 } else { self.well_ticks.saturating_add(1) };
+        self.is_fit &= !steps_back;
         self.is_open = is_well || (self.is_open && !must_close);
         self.is_fit = is_well && !self.is_on_probation();
     }
@@ -170,7 +177,12 @@ impl Presence {
     }
 
     pub fn beat(&self) -> Beat {
-        Beat { is_fit: self.is_fit, misses_a_peer: self.misses_a_peer, done: self.done }
+        Beat {
+            is_fit: self.is_fit,
+            misses_a_peer: self.misses_a_peer,
+            is_lossy: self.is_lossy,
+            done: self.done,
+        }
     }
 
     /// Whether this node should take clients.
@@ -225,7 +237,7 @@ impl Presence {
     /// Returns whether the node is cut off.
     fn take_in(
         &mut self,
-        Sight { own, nodes, replicas, done, beats, heard, has_clients, .. }: Sight,
+        Sight { own, nodes, replicas, done, beats, heard, has_clients, lossy_links, .. }: Sight,
     ) -> bool {
         for (peer, (_, silent_ticks)) in &mut self.peers {
             *silent_ticks = if heard.contains(peer) { 0 } else { *silent_ticks + 1 };
@@ -246,7 +258,13 @@ impl Presence {
         let then = self.siblings_done.get(if self.lags { LEVEL_TICKS } else { LAGGING_TICKS });
         self.lags = done < furthest && then.is_some_and(|&then| done < then)
             || done < furthest.minus(BEYOND_ANY_WINDOW);
-        self.has_fit_sibling = self.peers.keys().any(|&it| it.shard == own.shard && self.is_up(it));
+        let siblings =
+            self.peers.iter().filter(|&(&it, _)| it.shard == own.shard && self.is_up(it));
+        let are_lossy = Vec::from_iter(siblings.map(|(_, (beat, _))| beat.is_lossy));
+        self.has_fit_sibling = !are_lossy.is_empty();
+        self.has_sound_sibling = are_lossy.contains(&false);
+        // A sound node loses packets too, but only on its links to the lossy ones.
+        self.is_lossy = 2 * lossy_links >= nodes;
 
         let heard = self.peers.len() + 1;
         let mut shards = Vec::from_iter(self.peers.keys().chain([&own]).map(|node| node.shard));
@@ -278,7 +296,7 @@ mod tests {
     /// This node and its sibling, if that is heard, have done these epochs.
     fn sight(nodes: usize, done: u64, sibling: Option<u64>) -> Sight {
         let beats = sibling
-            .map(|done| (SIBLING, Beat { is_fit: true, misses_a_peer: false, done: Epoch(done) }));
+            .map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done), ..Beat::default() }));
         Sight {
             own: OWN,
             nodes,
@@ -289,6 +307,7 @@ mod tests {
             done: Epoch(done),
             beats: BTreeMap::from_iter(beats),
             heard: BTreeSet::new(),
+            lossy_links: 0,
         }
     }
 
@@ -411,7 +430,8 @@ mod tests {
     }
 
     fn hear(presence: &mut Presence, is_fit: bool, misses_a_peer: bool) {
-        let beats = [(SIBLING, Beat { is_fit, misses_a_peer, done: Epoch(1) })].into();
+        let beats =
+            [(SIBLING, Beat { is_fit, misses_a_peer, is_lossy: false, done: Epoch(1) })].into();
         presence.handle_tick(Some(Sight { beats, ..sight(2, 1, None) }));
     }
 
@@ -423,6 +443,18 @@ mod tests {
         assert!(presence.lingers(SIBLING) && presence.beat().misses_a_peer);
         (0..LINGERING_TICKS).for_each(|_| hear(&mut presence, false, false));
         assert!(!presence.lingers(SIBLING));
+    }
+
+    #[test]
+    fn a_node_leaves_its_clients_to_a_sibling_if_only_it_loses_packets_on_most_links() {
+        for (lossy_links, is_lossy, stays) in [(2, false, true), (3, true, true), (3, false, false)]
+        {
+            let mut presence = Presence::default();
+            let beats = [(SIBLING, Beat { is_fit: true, is_lossy, ..Beat::default() })].into();
+            presence.handle_tick(Some(Sight { beats, lossy_links, ..sight(6, 0, None) }));
+            assert!(presence.is_open());
+            assert_eq!((presence.beat().is_fit, presence.is_on_probation()), (stays, !stays));
+        }
     }
 
     #[test]

@@ -147,6 +147,7 @@ impl View {
             done: *done,
             beats: bulletins.take_beats(),
             heard: bulletins.take_signs_of_life(),
+            lossy_links: bulletins.lossy_links(),
         }
     }
 

@@ -163,6 +163,7 @@ impl Node {
         let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let check = RegistryCheck::of(settings, &self.config.ledger_settings(), checkpoint_store);
         let shell = Shell {
+            for_mesh: Vec::new(),
             schemas: SchemaFinder::new(
                 registry,
                 check,

@@ -34,9 +34,10 @@ use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, ClockReadings, LARGE_RECORD_BYTES};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
 pub use ledgerline_support::packing::{Packer, Unpacker};
-use ledgerline_support::{Alert, Bulletins, CaughtUp, Tasks};
+use ledgerline_support::{Alert, Bulletins, CaughtUp, Tasks, wire};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Mutex, broadcast, mpsc, watch};
+use tokio::task::spawn_blocking;
 
 pub use self::arbiter::ArbiterStore;
 pub(crate) use self::halted::HaltedLog;
@@ -56,6 +57,8 @@ use super::cluster::Setup;
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
 const MAX_QUEUED_BATCHES: usize = 32;
+/// Packing this much takes about 0.2 ms.
+const ASIDE_FROM_BYTES: usize = 128 << 10;
 const TRIM_RETRY: Duration = Duration::from_secs(5);
 
 /// The lanes of one shard.
@@ -86,7 +89,10 @@ impl OrderLog {
     /// For a new ledger, this first waits for every log server, and creates the lanes.
     pub(super) async fn start(setup: &Arc<Setup>, tasks: &mut Tasks) -> Result<OrderLog> {
         let Setup { config, identity, own, shard, checkpoint_store, .. } = &**setup;
-        let client = config.log_client(identity.ledger)?;
+        let client = {
+            let _its_thread = wire(0).enter();
+            config.log_client(identity.ledger)?
+        };
         let find = creation::find_or_create(&client, config, identity, checkpoint_store);
         let recall = async {
             let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
@@ -137,7 +143,7 @@ impl OrderLog {
         if identity.layout.lanes_of(*shard).next().is_none() && !stands {
             witnesses.depose(&[]).await?;
         }
-        tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));
+        tasks.spawn_on(last_read.keep((provenance.clone(), witnesses.ran.subscribe())), wire(0));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(witnesses.clone().testify_on_other_lanes());
         let (sharers, own_setup) = (watch::Sender::default(), setup.clone());
@@ -151,20 +157,22 @@ impl OrderLog {
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
             let (appender, own) = (client.clone(), setup.clone());
-            tasks.spawn(async move {
+            let append = async move {
                 // A replay may be of a backup, and must not have the real store left behind.
                 if !own.only_replays {
                     store_moves::claim(&appender, id, &own.checkpoint_store, mark).await?;
                 }
                 append_packed(appender, id, batches, &own.bulletins).await
-            });
+            };
+            tasks.spawn_on(append, wire(0));
             let reader =
                 Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
-            tasks.spawn(reader.run(requests));
+            tasks.spawn_on(reader.run(requests), wire(0));
             (id, Lane { appends, reads, taken: watch::Sender::default() })
         });
         let lanes = lanes.collect();
-        tasks.spawn(expect_records(client.clone(), setup.bulletins.siblings_records.subscribe()));
+        let records = setup.bulletins.siblings_records.subscribe();
+        tasks.spawn_on(expect_records(client.clone(), records), wire(0));
         let retired = watch::Sender::default();
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
@@ -307,7 +315,9 @@ async fn append_packed(
 ) -> Result<()> {
     let mut packer = Packer::default();
     while let Some(batch) = batches.recv().await {
-        let record = packer.pack(&batch);
+        let record;
+        (record, packer) =
+            aside_if_large(batch.len(), move || (packer.pack(&batch), packer)).await?;
         if client.is_under_way(lane.0, &record) {
             continue;
         }
@@ -317,6 +327,14 @@ async fn append_packed(
         client.append(lane.0, record);
     }
     Ok(())
+}
+
+/// Packs or unpacks so many bytes, on another thread if they would hold up this one's connections.
+async fn aside_if_large<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    Ok(if bytes < ASIDE_FROM_BYTES { work() } else { spawn_blocking(work).await? })
 }
 
 async fn expect_records(

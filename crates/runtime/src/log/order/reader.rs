@@ -11,8 +11,8 @@ use ledgerline_protocol::{LaneId, LogPosition};
 use ledgerline_support::CaughtUp;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::Unpacker;
 use super::witnesses::Witnesses;
+use super::{Unpacker, aside_if_large};
 
 /// How often a replica that needs trimmed records says so, while it waits for its state sync.
 const TRIMMED_RETRY: Duration = Duration::from_secs(5);
@@ -51,7 +51,10 @@ impl Reader {
             open = Some((stream, last.map_or(offset, |last| last.offset + 1), at_end));
             let mut left = records.into_iter();
             loop {
-                let records = unpacker.unpack_some(&mut left);
+                let records;
+                let bytes = left.as_slice().iter().map(|(_, record)| record.len()).sum();
+                let unpack = move || (unpacker.unpack_some(&mut left), unpacker, left);
+                (records, unpacker, left) = aside_if_large(bytes, unpack).await?;
                 let next = records.last().map(|(offset, _)| offset + 1);
                 inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
                 request = requests.recv().await;

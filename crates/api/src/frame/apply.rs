@@ -3,6 +3,7 @@
 use std::sync::PoisonError;
 
 use super::guard::RowsByKey;
+use super::overlay::Changed;
 use super::{
     Done, Frame, FrameCall, FrameGuard, POISON, Progress, Row, Ruling, Slot, narrow, widen,
 };
@@ -29,6 +30,9 @@ impl Frame {
     /// [`apply`](Self::apply) has less to do. It changes no outcome. Skip it if nothing waits for this frame.
     pub fn prepare(&mut self, guard: &impl FrameGuard) -> Progress {
         self.index_keys();
+        if !self.overlay.tables.is_empty() {
+            self.expect_misses();
+        }
         let runners = self.runners.get_mut().unwrap_or_else(PoisonError::into_inner);
         for event in &mut self.events[self.done.len()..] {
             let stream = &self.application.streams()[usize::from(event.head.stream.0)];
@@ -106,7 +110,7 @@ impl Frame {
         }
         for (row, &slot) in keys.all_rows().zip(&*uses) {
             if let Some((_, key)) = row.filter(|(table, _)| overlay.tables.contains(*table)) {
-                overlay.entry(keys, key, || slot);
+                overlay.slot_of(keys, key, || slot);
             }
         }
     }
@@ -210,6 +214,7 @@ impl Frame {
         let Frame { application, settings, rows, overlay, work: Work { keys, writes, .. }, .. } =
             self;
         let uses = &self.uses[widen(&self.events[event].keys)];
+        let mut unnamed = 0;
         for index in 0..writes.changes().len() {
             let change = writes.change(index);
             if !change.is_written() {
@@ -224,21 +229,18 @@ impl Frame {
             self.produced_bytes += key.len() + change.after.bytes();
             self.produced_bytes += if is_captured { change.before.bytes() } else { 0 };
             let named = uses.get(index).copied();
-            let is_indexed = overlay.tables.contains(table.id());
-            let slot = match named.filter(|slot| !is_indexed || rows[slot.0 as usize].is_changed) {
-                Some(slot) => slot,
-                None => {
-                    let entry = overlay.entry(keys, keys.place(index), || {
-                        let expires = table.lifetime().is_some();
-                        rows.push(Row { place: Place::ABSENT, expires, is_changed: false });
-                        Slot(rows.len() as u32 - 1)
-                    });
-                    overlay
-                        .changed
-                        .extend((!rows[entry.slot.0 as usize].is_changed).then_some(entry));
-                    entry.slot
-                }
-            };
+            let slot = named.unwrap_or_else(|| {
+                overlay.slot_of(keys, keys.place(index), || {
+                    let expires = table.lifetime().is_some();
+                    rows.push(Row { place: Place::ABSENT, expires, is_changed: false });
+                    Slot(rows.len() as u32 - 1)
+                })
+            });
+            let is_indexed = named.is_none() || overlay.tables.contains(table.id());
+            if is_indexed && !rows[slot.0 as usize].is_changed {
+                overlay.changed.push(Changed { key: keys.place(index), slot });
+                unnamed += usize::from(named.is_none());
+            }
             let row = &mut rows[slot.0 as usize];
             if let Some(undo) = &mut self.undo {
                 undo.push((slot, *row));
@@ -246,6 +248,9 @@ impl Frame {
             if !(change.after == Place::ABSENT && planted!("a-delete-stays-in-its-event")) {
                 (row.place, row.is_changed) = (change.after, true);
             }
+        }
+        if unnamed > 1 {
+            overlay.sort_last(unnamed, keys);
         }
     }
 

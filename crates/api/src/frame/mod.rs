@@ -402,15 +402,11 @@ impl Frame {
         })
     }
 
-    /// The key and slot of each row that has changed in a table where some event has a scope, by rising key.
-    /// Among them are all that no event names: those have the slots after the ones that were added.
-    pub fn changed_in_scopes(&self) -> Vec<(&[u8], Slot)> {
-        let entries = self.overlay.changed.iter();
-        let mut all =
-            Vec::from_iter(entries.map(|entry| (self.work.keys.bytes_at(entry.key), entry.slot)));
-        // The slots follow the order of the puts, which may differ between replicas.
-        all.sort_unstable();
-        all
+    /// The key and slot of each row that has changed in a table where some event has a scope. Every replica
+    /// gives them in the same order, though their slots may differ. Among them are all that no event names:
+    /// those have the slots after the ones that were added.
+    pub fn changed_in_scopes(&self) -> impl Iterator<Item = (&[u8], Slot)> {
+        self.overlay.changed.iter().map(|row| (self.work.keys.bytes_at(row.key), row.slot))
     }
 
     /// The digest of an event's writes. A receipt has the wrapping sum of these over its batch.

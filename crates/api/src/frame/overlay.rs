@@ -15,10 +15,16 @@ use crate::short;
 use crate::values::Place;
 
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
+struct Entry {
+    key: KeyPlace,
+    slot: Slot,
+    hash: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Changed {
     pub key: KeyPlace,
     pub slot: Slot,
-    hash: u32,
 }
 
 #[derive(Default)]
@@ -28,12 +34,13 @@ pub(crate) struct Overlay {
     /// Whether the keys that events name in those have been added.
     pub(super) is_built: bool,
     by_key: HashTable<Entry>,
-    /// The rows of those tables that have changed, in the order of their first writes.
-    pub(super) changed: Vec<Entry>,
+    /// The rows of those tables that have changed, in the order of the events that first wrote them.
+    pub(super) changed: Vec<Changed>,
     /// The first so many of those by parent, with its hash, and by rising key. They are sorted in only
-    /// when an event scans, so that appending does not pay for it.
-    parents: HashTable<(u32, Vec<Entry>)>,
+    /// when an event scans, and only in the tables that have been `scanned`, so that appending does not pay for it.
+    parents: HashTable<(u32, Vec<Changed>)>,
     sorted: usize,
+    scanned: TableSet,
     hasher: DefaultHashBuilder,
 }
 
@@ -49,25 +56,33 @@ fn widen(hash: u32) -> u64 {
 impl Overlay {
     pub(super) fn clear(&mut self) {
         (self.tables, self.is_built, self.sorted) = (TableSet::default(), false, 0);
+        self.scanned = TableSet::default();
         self.by_key.clear();
         self.changed.clear();
         self.parents.clear();
     }
 
-    /// The entry of a key. If it is new, it gets the slot that `slot` gives.
+    /// The slot of a key. If that is new, it gets the one that `slot` gives.
     #[inline]
-    pub(super) fn entry(
+    pub(super) fn slot_of(
         &mut self,
         keys: &KeySet,
         key: KeyPlace,
         slot: impl FnOnce() -> Slot,
-    ) -> Entry {
+    ) -> Slot {
         let bytes = keys.bytes_at(key);
         let hash = self.hash(bytes);
         let is_same =
             |entry: &Entry| entry.hash == hash && short::are_equal(keys.bytes_at(entry.key), bytes);
         let found = self.by_key.entry(widen(hash), is_same, |entry| widen(entry.hash));
-        *found.or_insert_with(|| Entry { key, slot: slot(), hash }).get()
+        found.or_insert_with(|| Entry { key, slot: slot(), hash }).get().slot
+    }
+
+    /// Sorts the last so many changed rows by key. An event's puts may come in another order on each replica.
+    #[inline]
+    pub(super) fn sort_last(&mut self, count: usize, keys: &KeySet) {
+        let first = self.changed.len() - count;
+        self.changed[first..].sort_unstable_by_key(|row| keys.bytes_at(row.key));
     }
 
     /// A key's row, if the frame has changed it.
@@ -87,13 +102,17 @@ impl Overlay {
         (tables, keys): (&[TableSchema], &'k KeySet),
         rows: &[Row],
     ) -> Vec<(&'k [u8], Place)> {
-        while let Some(&entry) = self.changed.get(self.sorted)
-            && !(planted!("a-scan-misses-the-last-insert") && self.sorted + 1 == self.changed.len())
+        let table = table_of(&span.start);
+        if !self.scanned.contains(table) {
+            self.scanned.insert(table);
+            let only = TableSet::from_iter([table]);
+            (0..self.sorted).for_each(|index| self.sort_in(index, only, (tables, keys)));
+        }
+        while self.sorted + usize::from(planted!("a-scan-misses-the-last-insert"))
+            < self.changed.len()
         {
+            self.sort_in(self.sorted, self.scanned, (tables, keys));
             self.sorted += 1;
-            if let Some(siblings) = self.siblings(keys.bytes_at(entry.key), (tables, keys), true) {
-                siblings.insert(rank(siblings, keys.bytes_at(entry.key), keys), entry);
-            }
         }
         let Some(all) = self.siblings(&span.start, (tables, keys), false) else {
             return Vec::new();
@@ -110,16 +129,36 @@ impl Overlay {
         found
     }
 
+    /// Puts one of the changed rows among its siblings, if it is in one of the `wanted` tables.
+    #[inline]
+    fn sort_in(
+        &mut self,
+        index: usize,
+        wanted: TableSet,
+        (tables, keys): (&[TableSchema], &KeySet),
+    ) {
+        let row = self.changed[index];
+        let key = keys.bytes_at(row.key);
+        if wanted.contains(table_of(key))
+            && let Some(siblings) = self.siblings(key, (tables, keys), true)
+        {
+            match siblings.last().is_none_or(|last| keys.bytes_at(last.key) < key) {
+                true => siblings.push(row),
+                false => siblings.insert(rank(siblings, key, keys), row),
+            }
+        }
+    }
+
     /// The sorted rows under a key's parent. If there are none and it `adds`, the caller must add one.
     fn siblings(
         &mut self,
         key: &[u8],
         (tables, keys): (&[TableSchema], &KeySet),
         adds: bool,
-    ) -> Option<&mut Vec<Entry>> {
+    ) -> Option<&mut Vec<Changed>> {
         let parent = tables[usize::from(table_of(key).0)].parent_of(key)?;
         let hash = self.hash(parent);
-        let is_same = |(own, rows): &(u32, Vec<Entry>)| {
+        let is_same = |(own, rows): &(u32, Vec<Changed>)| {
             *own == hash
                 && rows.first().is_some_and(|row| keys.bytes_at(row.key).starts_with(parent))
         };
@@ -140,7 +179,7 @@ impl Overlay {
         rows: &[Row],
         all: &mut RowsByKey,
     ) {
-        for Entry { key, slot, .. } in &self.changed {
+        for Changed { key, slot } in &self.changed {
             match writes.values.get(rows[slot.0 as usize].place) {
                 Some(row) => all.insert(keys.bytes_at(*key).to_vec(), row.to_vec()),
                 None => all.remove(keys.bytes_at(*key)),
@@ -163,12 +202,15 @@ impl Overlay {
             let entry = self.changed.pop().expect("it is not empty");
             let key = keys.bytes_at(entry.key);
             if self.changed.len() < self.sorted
+                && self.scanned.contains(table_of(key))
                 && let Some(siblings) = self.siblings(key, (tables, keys), false)
             {
                 siblings.remove(rank(siblings, key, keys));
             }
-            let own = self.by_key.find_entry(widen(entry.hash), |other| other.slot == entry.slot);
-            if let Some(own) = own.ok().filter(|_| entry.slot.0 as usize >= slots) {
+            if entry.slot.0 as usize >= slots
+                && let Ok(own) =
+                    self.by_key.find_entry(widen(self.hash(key)), |other| other.slot == entry.slot)
+            {
                 own.remove();
             }
         }
@@ -185,6 +227,6 @@ impl Overlay {
 }
 
 /// How many of some sorted rows have lower keys.
-fn rank(rows: &[Entry], key: &[u8], keys: &KeySet) -> usize {
+fn rank(rows: &[Changed], key: &[u8], keys: &KeySet) -> usize {
     rows.partition_point(|row| keys.bytes_at(row.key) < key)
 }

@@ -28,7 +28,7 @@ const MOST_SCOUTINGS: usize = MAX_LOOK_UPS + 28;
 /// Which events to scout.
 #[derive(Default)]
 pub(super) struct Scouts {
-    /// How often each has been scouted. It is empty before the first miss.
+    /// How often each has been scouted. It is empty until the expected ones have been found.
     scoutings: Vec<u8>,
     /// Those that are expected to miss, in order.
     expected: VecDeque<usize>,
@@ -69,11 +69,7 @@ impl Frame {
         goes_on: impl Fn() -> bool,
         guard: &impl FrameGuard,
     ) -> Progress {
-        if self.scouts.scoutings.is_empty() {
-            self.scouts.scoutings = vec![0; self.events.len()];
-            self.scouts.expected =
-                (0..self.events.len()).filter(|&event| self.may_miss(event)).collect();
-        }
+        self.expect_misses();
         let (produced_bytes, slots, overlay) =
             (self.produced_bytes, self.rows.len(), self.overlay.mark());
         let (keys, writes) = (self.work.keys.extent(), self.work.writes.extent());
@@ -94,6 +90,15 @@ impl Frame {
         self.work.writes.all.truncate(writes.0);
         self.produced_bytes = produced_bytes;
         progress
+    }
+
+    /// Finds the events that may miss rows, unless it has before.
+    pub(super) fn expect_misses(&mut self) {
+        if self.scouts.scoutings.is_empty() {
+            self.scouts.scoutings = vec![0; self.events.len()];
+            self.scouts.expected =
+                (0..self.events.len()).filter(|&event| self.may_miss(event)).collect();
+        }
     }
 
     fn run_scouts(

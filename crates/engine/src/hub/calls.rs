@@ -8,12 +8,12 @@
 //! made, and takes that for its round. An event that it holds is attempted with one more each time, as if each
 //! took a round.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
+use bumpalo::Bump;
 use ledgerline_api::erased::{LedgerTime, LookUps, Span, table_of};
 use ledgerline_protocol::Layout;
-use ledgerline_protocol::codec::{Put, Reader};
 
 use super::facts::Facts;
 use super::look_ups::LookedUp;
@@ -21,7 +21,7 @@ use crate::Setup;
 use crate::guard::Guard;
 use crate::owner::rows::LentRange;
 
-const FIRST_COPIES: usize = 32;
+const USUAL_SCANNED_ROWS: usize = 32;
 
 /// Whether the hub is lent the ranges for its rounds of this epoch.
 pub(super) fn are_made(layout: &Layout, facts: &Facts) -> bool {
@@ -36,8 +36,7 @@ pub(super) struct Calls<'a> {
     guard: &'a dyn Guard,
     now: LedgerTime,
     /// A range is locked only for one look-up, as the application may never return.
-    copies: Copies,
-    count: Cell<usize>,
+    copies: &'a Bump,
     pub copied_bytes: Cell<usize>,
     /// How many look-ups the running event has made.
     made: Cell<u32>,
@@ -47,53 +46,24 @@ pub(super) struct Calls<'a> {
     pub met: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
 }
 
-/// Byte strings that stay where they are while others are added. Each block is twice the one before.
-#[derive(Default)]
-struct Copies {
-    block: OnceCell<Box<[OnceCell<Vec<u8>>]>>,
-    later: OnceCell<Box<Copies>>,
-}
-
-impl Copies {
-    fn keep(&self, index: usize, block_size: usize, bytes: Vec<u8>) -> &[u8] {
-        match index.checked_sub(block_size) {
-            Some(later) => self.later.get_or_init(Box::default).keep(later, 2 * block_size, bytes),
-            None => self.block.get_or_init(|| vec![OnceCell::new(); block_size].into())[index]
-                .get_or_init(|| bytes),
-        }
-    }
-}
-
 impl<'a> Calls<'a> {
     pub fn new(
-        (ranges, fetched): (&'a [LentRange], &'a LookedUp),
+        (ranges, fetched, copies): (&'a [LentRange], &'a LookedUp, &'a Bump),
         (setup, guard): (&'a Setup, &'a dyn Guard),
         now: LedgerTime,
         allowed: Option<u32>,
     ) -> Calls<'a> {
-        let (copies, count, copied_bytes, made, met) = Default::default();
-        Calls {
-            ranges,
-            fetched,
-            setup,
-            guard,
-            now,
-            copies,
-            count,
-            copied_bytes,
-            made,
-            allowed,
-            met,
-        }
+        let (copied_bytes, made, met) = Default::default();
+        Calls { ranges, fetched, setup, guard, now, copies, copied_bytes, made, allowed, met }
     }
 
     fn range_of(&self, key: &[u8]) -> &LentRange {
         &self.ranges[usize::from(self.setup.layout.range_of(key).0)]
     }
 
-    fn keep(&self, bytes: Vec<u8>) -> &[u8] {
+    fn keep(&self, bytes: &[u8]) -> &'a [u8] {
         self.copied_bytes.set(self.copied_bytes.get() + bytes.len());
-        self.copies.keep(self.count.replace(self.count.get() + 1), FIRST_COPIES, bytes)
+        self.copies.alloc_slice_copy(bytes)
     }
 
     /// Counts a look-up that has found these rows, and says whether the event may have them.
@@ -114,10 +84,10 @@ impl<'a> Calls<'a> {
 impl LookUps for Calls<'_> {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let table = &self.setup.application.tables()[usize::from(table_of(key).0)];
-        let live = |stored| table.live_row(stored, self.now).map(Vec::from);
+        let live = |stored| table.live_row(stored, self.now).map(|row| self.keep(row));
         let in_memory = self.range_of(key).lock().get(key, self.now).map(|row| row.and_then(live));
         let row = match in_memory {
-            Some(row) => row.map(|row| self.keep(row)),
+            Some(row) => row,
             None if planted!("a-call-takes-a-cold-row-for-absent") => None,
             None => self.fetched.get(key),
         };
@@ -126,17 +96,11 @@ impl LookUps for Calls<'_> {
     }
 
     fn scan(&self, span: &Span) -> Vec<(&[u8], &[u8])> {
-        let mut page = Vec::new();
-        let is_resident =
-            self.range_of(&span.start).lock().scan_resident(span, self.now, |key, row| {
-                page.put_bytes(key);
-                page.put_bytes(row);
-            });
-        let mut page = Reader(self.keep(page));
-        let rows = match is_resident {
-            true => std::iter::from_fn(|| page.bytes().ok().zip(page.bytes().ok())).collect(),
-            false => self.fetched.scan(span),
-        };
+        let mut rows = Vec::with_capacity(span.most_rows.min(USUAL_SCANNED_ROWS));
+        let keep = |key: &[u8], row: &[u8]| rows.push((self.keep(key), self.keep(row)));
+        if !self.range_of(&span.start).lock().scan_resident(span, self.now, keep) {
+            rows = self.fetched.scan(span);
+        }
         if self.allows(rows.iter().copied()) { rows } else { Vec::new() }
     }
 

@@ -39,6 +39,7 @@ struct Duty {
     /// First their work and every shard's supply, and then the answers of a round.
     awaited: Option<Awaited>,
     has_begun: bool,
+    has_sent_half: bool,
     /// During a round, the run and the shards that it has asked.
     paused: Option<(Box<Run>, Vec<ShardId>)>,
     /// How many late returns each shard has been sent, and how many bodies of outcomes each lane.
@@ -61,6 +62,7 @@ impl Host {
             awaited: None,
             lanes,
             has_begun: false,
+            has_sent_half: false,
             paused: None,
             outcomes: BTreeMap::new(),
         };
@@ -149,8 +151,18 @@ impl Host {
         }
     }
 
-    /// A run's thread has gone on with the next, so another finishes this one.
-    pub fn handle_applied(epoch: Epoch, applied: Applied, shard: &mut Shard) {
+    /// Has other threads do what a run's own has not gone on with.
+    pub fn handle_applied(
+        epoch: Epoch,
+        applied: Applied,
+        next: Option<Box<Run>>,
+        shard: &mut Shard,
+    ) {
+        if let Some(next) = next {
+            shard.context.spawn_guarded(next.epoch(), Urgency::Serial, |setup, guard| {
+                Ok(next.take_turn(setup, guard)?.into())
+            });
+        }
         shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
             Ok(Product::Finished(applied.finish(setup)).into())
         });
@@ -160,7 +172,7 @@ impl Host {
     pub fn send(
         &mut self,
         epoch: Epoch,
-        Parcels { outcomes, returns, ran }: Parcels,
+        Parcels { outcomes, returns, ran, is_half }: Parcels,
         paused: Option<Box<Run>>,
         mail: &mut Mail,
         shard: &mut Shard,
@@ -172,7 +184,7 @@ impl Host {
         if paused.is_some() {
             *if outcomes.is_empty() { &mut trace.rounds } else { &mut trace.later_slices } += 1;
         }
-        let each = returns.len() / duty.returns.len();
+        let each = usize::from(shard.context.layout().ranges()) / duty.returns.len();
         for ((to, sent), returns) in (0..).zip(&mut duty.returns).zip(returns.chunks(each)) {
             let mut pieces = Vec::from_iter(returns.iter().map(|(piece, _)| piece.clone()));
             let late = Name { epoch, slice: *sent, step: Step::LateReturn, from, to };
@@ -192,6 +204,9 @@ impl Host {
             let pieces = outcomes.into_pieces().into_iter().chain(has_more.then(Bytes::new));
             mail.send(name, pieces.collect(), shard)?;
             *sent += 1;
+        }
+        if is_half && !std::mem::replace(&mut duty.has_sent_half, true) {
+            return Ok(());
         }
         let Some(run) = paused else {
             self.epochs.remove(&epoch);

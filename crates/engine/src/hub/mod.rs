@@ -87,7 +87,8 @@ pub(crate) enum Product {
     Forked(parts::Fork),
     /// It waits for the answers to a round.
     Paused(Box<shared::Run>, shared::Parcels),
-    /// It has had its turn, and the next run's is the job's [sequel](crate::Finished::take_sequel).
+    /// It has had its turn, and the next run may be here. The job's [sequel](crate::Finished::take_sequel) is
+    /// that run's turn, or else one half of finishing this one.
     Applied(shared::Applied, Option<Box<shared::Run>>),
     Finished(shared::Parcels),
     /// The ranges that the hub was lent for its look-ups, and what it has come to.
@@ -98,6 +99,7 @@ impl Product {
     /// The work that should follow on the same thread, and its epoch.
     pub fn take_sequel(&mut self) -> Option<(Epoch, Work)> {
         match self {
+            Product::Applied(applied, _) if applied.has_halves => Some(applied.returning()),
             Product::Applied(_, next) => {
                 let next = next.take()?;
                 Some((
@@ -190,7 +192,7 @@ impl Roles {
             }
             Product::Forked(fork) => Host::handle_forked(fork, shard),
             Product::Paused(run, parcels) => host.send(epoch, parcels, Some(run), mail, shard)?,
-            Product::Applied(applied, _) => Host::handle_applied(epoch, applied, shard),
+            Product::Applied(applied, next) => Host::handle_applied(epoch, applied, next, shard),
             Product::Finished(parcels) => host.send(epoch, parcels, None, mail, shard)?,
         }
         Ok(None)

@@ -1,7 +1,9 @@
 //! Applying events that have scopes, on what has been [looked up](super::look_ups) or by [calls].
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use bumpalo::Bump;
 use ledgerline_api::erased::{Frame, LookUps, Progress};
 
 use super::calls::{self, Calls};
@@ -17,6 +19,8 @@ pub(super) struct Scopes<'a> {
     looked_up: &'a LookedUp,
     /// Empty unless look-ups are calls, and the epoch has had a round.
     ranges: &'a [LentRange],
+    /// The memory for the rows that calls copy from those.
+    copies: RefCell<Bump>,
     round: u32,
     /// If look-ups are calls, the positions of the epoch's events that the guard holds.
     held: Vec<u64>,
@@ -39,12 +43,13 @@ impl<'a> Scopes<'a> {
                 calls.filter(|call| (call.epoch, call.kind) == (facts.epoch, CallKind::Apply));
             (round, held) = (0, own.map(|call| call.position).collect());
         }
-        Scopes { looked_up, ranges, round, held, facts, setup, guard }
+        Scopes { looked_up, ranges, copies: RefCell::default(), round, held, facts, setup, guard }
     }
 
-    fn calls(&self, allowed: Option<u32>) -> Calls<'a> {
+    fn calls<'c>(&'c self, copies: &'c mut Bump, allowed: Option<u32>) -> Calls<'c> {
+        copies.reset();
         Calls::new(
-            (self.ranges, self.looked_up),
+            (self.ranges, self.looked_up, copies),
             (self.setup, self.guard),
             self.facts.time,
             allowed,
@@ -61,7 +66,8 @@ impl<'a> Scopes<'a> {
         if self.ranges.is_empty() {
             return work(self.looked_up, &|| self.looked_up.has_room(limits));
         }
-        let calls = self.calls(None);
+        let copies = &mut self.copies.borrow_mut();
+        let calls = self.calls(copies, None);
         work(&calls, &|| {
             self.looked_up.has_room(limits) && calls.copied_bytes.get() <= limits.looked_up_bytes()
         })
@@ -87,7 +93,9 @@ impl<'a> Scopes<'a> {
     fn hold(&self, frame: &mut Frame) -> Progress {
         let (mut met, mut number) = (BTreeMap::new(), 0);
         loop {
-            let (calls, rows_at_hand) = (self.calls(Some(number)), &|_: &[u8]| met.clone());
+            let copies = &mut self.copies.borrow_mut();
+            let calls = self.calls(copies, Some(number));
+            let rows_at_hand = &|_: &[u8]| met.clone();
             let watch = self.watch(Round { number, is_scout: false, rows_at_hand });
             let progress = frame.apply(frame.applied() + 1, usize::MAX, Some(&calls), &watch);
             if progress != Progress::Missed || self.looked_up.has_missed() {

@@ -29,9 +29,9 @@ use super::slice::{Carried, Slice};
 use super::turnstile::Turnstile;
 use super::work::Work;
 use super::{Product, calls};
-use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 use crate::owner::rows::LentRange;
+use crate::{Setup, jobs};
 
 /// Only for judging how much work the lanes have sent.
 const USUAL_BYTES_PER_KEY: usize = 48;
@@ -60,6 +60,9 @@ pub(crate) struct Run {
 pub(crate) struct Applied {
     slice: Arc<Slice>,
     lanes: Vec<(LaneId, Range<usize>)>,
+    /// Whether it is finished in two halves. After an epoch with scopes the next run must wait until its rows
+    /// are stored, so the thread that has them in its cache returns them at once.
+    pub(super) has_halves: bool,
     /// The slices that have left the window. They are freed with it, and not in a turn.
     _needless: Vec<Arc<Slice>>,
 }
@@ -72,6 +75,8 @@ pub(crate) struct Parcels {
     pub(super) returns: Vec<(Bytes, bool)>,
     /// How many transactions the hub has run in the epoch so far.
     pub(super) ran: usize,
+    /// Whether they are only a run's last outcomes, or only its last returns.
+    pub(super) is_half: bool,
 }
 
 /// Loads an epoch's run, and takes its turn if that has come.
@@ -206,11 +211,7 @@ impl Run {
         }
         let asked = std::mem::take(&mut self.asked);
         for (range, answer) in answers {
-            let (mut reader, mut slots) = (Reader(Reader(answer).bytes()?), asked[*range].iter());
-            while !reader.is_empty() {
-                let slot = slots.next().ok_or(Malformed("the hub was given too many rows"))?;
-                self.slice.fill(*slot, reader.optional()?);
-            }
+            self.slice.fill(&asked[*range], Reader(Reader(answer).bytes()?))?;
             self.asked_bytes += answer.len();
         }
         self.go_on(ranges, setup, guard)
@@ -303,11 +304,12 @@ impl Run {
         let bytes = |&slot: &Slot| runner.frame().value(slot).map_or(0, <[u8]>::len);
         match opened {
             // Earlier transactions may yet shrink the rows of a later one.
+            Opened::Event(..) if transaction != runner.ran() => false,
             Opened::Event(..) => {
                 let own = slots.iter().map(bytes).sum();
                 let size =
                     if planted!("a-size-depends-on-neighbours") { runner.lent_bytes } else { own };
-                transaction == runner.ran() && size > setup.layout.limits.transaction_bytes
+                size > setup.layout.limits.transaction_bytes
             }
             _ => slots.len() > 1 && runner.defers_reads(),
         }
@@ -365,18 +367,33 @@ impl Run {
         let kept = slice.is_kept(setup).then(|| slice.clone());
         let window_start = facts.epoch.next().minus(setup.layout.lent_epochs.into());
         let (_needless, next) = turn.expect("it has had its turn").leave(kept, window_start);
-        let applied = Applied { slice, lanes: work.lanes, _needless };
-        match next {
-            Some(next) => Product::Applied(applied, Some(next)),
-            None => Product::Finished(applied.finish(setup)),
+        let has_halves = facts.may_have_scopes() && facts.keys >= setup.settings.rows_per_job;
+        let applied = Applied { slice, lanes: work.lanes, has_halves, _needless };
+        match next.is_some() || has_halves {
+            true => Product::Applied(applied, next),
+            false => Product::Finished(applied.finish(setup)),
         }
     }
 }
 
 impl Applied {
+    /// Makes its outcomes, and its returns unless it has halves.
     pub(super) fn finish(self, setup: &Setup) -> Parcels {
         let outcomes = self.slice.outcomes(&self.lanes, setup);
-        Parcels::new(outcomes, self.slice.returns(setup), self.slice.first + self.slice.ran())
+        let returns = if self.has_halves { Vec::new() } else { self.slice.returns(setup) };
+        let ran = self.slice.first + self.slice.ran();
+        Parcels { is_half: self.has_halves, ..Parcels::new(outcomes, returns, ran) }
+    }
+
+    /// The job that makes the other half, and its epoch.
+    pub(super) fn returning(&self) -> (Epoch, jobs::Work) {
+        let slice = self.slice.clone();
+        let epoch = slice.facts.epoch;
+        let work: jobs::Work = Box::new(move |setup, _| {
+            let parcels = Parcels::new(Vec::new(), slice.returns(setup), slice.first + slice.ran());
+            Ok(Product::Finished(Parcels { is_half: true, ..parcels }).into())
+        });
+        (epoch, work)
     }
 }
 
@@ -390,6 +407,6 @@ impl Parcels {
             let holds_any = !late.is_empty();
             (late.into_piece().into(), holds_any)
         };
-        Parcels { outcomes, returns: returns.into_iter().map(piece).collect(), ran }
+        Parcels { outcomes, returns: returns.into_iter().map(piece).collect(), ran, is_half: false }
     }
 }

@@ -118,12 +118,25 @@ impl Slice {
         self.missing_count += 1;
     }
 
-    /// Gives a missing slot its row.
-    pub fn fill(&mut self, slot: Slot, row: Option<&[u8]>) {
-        self.runners[0].set_row(slot, Front::of(row));
-        self.lent_bytes += row.map_or(0, <[u8]>::len);
-        self.missing[slot.0 as usize] = false;
-        self.missing_count -= 1;
+    /// Gives the first few of these missing slots the rows that a round has brought.
+    pub fn fill(&mut self, slots: &[Slot], mut rows: Reader) -> Result<(), Malformed> {
+        const SLOTS_AHEAD: usize = 16;
+        for (index, &slot) in slots.iter().enumerate() {
+            if rows.is_empty() {
+                break;
+            }
+            if let Some(&later) = slots.get(index + SLOTS_AHEAD) {
+                self.runners[0].frame().prefetch_slot(later);
+            }
+            let all = rows.0;
+            let bytes = rows.optional()?.map_or(0, <[u8]>::len);
+            let row = Front::new(&all[all.len() - rows.0.len() - bytes..], bytes);
+            self.runners[0].set_row(slot, row.expect("the row was just read"));
+            self.lent_bytes += bytes;
+            self.missing[slot.0 as usize] = false;
+            self.missing_count -= 1;
+        }
+        rows.is_empty().then_some(()).ok_or(Malformed("the hub was given too many rows"))
     }
 
     /// The outcomes of its transactions that have run, by lane, each with whether the lane has more.
@@ -169,9 +182,9 @@ impl Slice {
                 by_key.extend(all.filter(|&(_, slot)| frames[0].is_changed(slot)));
             }
         }
-        let in_scopes = frames[0].changed_in_scopes().into_iter();
-        by_key.extend(in_scopes.filter(|(_, slot)| slot.0 as usize >= self.named_slots));
-        for (key, slot) in by_key {
+        let in_scopes = frames[0].changed_in_scopes();
+        let unnamed = in_scopes.filter(|(_, slot)| slot.0 as usize >= self.named_slots);
+        for (key, slot) in by_key.into_iter().chain(unnamed) {
             let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
             out.put_bytes(key);
             out.put_optional(frames[0].row(slot));

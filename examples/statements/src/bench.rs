@@ -28,6 +28,9 @@ pub struct Bench {
     /// Pages of an account's 20 newest lines a second. Half are of busy accounts, and half of any
     #[arg(long, default_value_t = 5000)]
     pages: u64,
+    /// Sends payments in place of the refunds, so that no event declares a whole table
+    #[arg(long)]
+    no_refunds: bool,
 }
 
 /// A page that was read, with a hash of its `rows`.
@@ -42,12 +45,14 @@ type Busy = Mutex<[Party; 2]>;
 
 impl Bench {
     pub async fn run(self, application: &Arc<Application>) -> Result<()> {
-        let Bench { options, from, pages } = self;
+        let Bench { options, from, pages, no_refunds } = self;
+        let refund_share = if no_refunds { 0.0 } else { Load::STANDARD.refund_share };
+        let load = Load { refund_share, ..Load::STANDARD };
         let (config, history) = (Config::load(&options.config)?, History::read(&from)?);
         let nodes = Nodes::connect(&config).await?;
         let source = |number| {
             let seed = options.seed.wrapping_mul(SENDERS) + number;
-            let mut generator = Generator::new(history.accounts, Load::STANDARD, options.seed)?;
+            let mut generator = Generator::new(history.accounts, load, options.seed)?;
             generator.draw_from(seed);
             Ok(move |batches: &mut [Vec<u8>]| {
                 let draft =

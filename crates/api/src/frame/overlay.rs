@@ -4,7 +4,7 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table};
 
 use super::guard::RowsByKey;
 use super::{Row, Slot, TableSet};
@@ -75,7 +75,15 @@ impl Overlay {
         let is_same =
             |entry: &Entry| entry.hash == hash && short::are_equal(keys.bytes_at(entry.key), bytes);
         let found = self.by_key.entry(widen(hash), is_same, |entry| widen(entry.hash));
-        found.or_insert_with(|| Entry { key, slot: slot(), hash }).get().slot
+        match found {
+            hash_table::Entry::Occupied(known) => known.get().slot,
+            hash_table::Entry::Vacant(place) => {
+                // Reading the entry back would wait for memory that is seldom in the cache.
+                let slot = slot();
+                place.insert(Entry { key, slot, hash });
+                slot
+            }
+        }
     }
 
     /// Sorts the last so many changed rows by key. An event's puts may come in another order on each replica.

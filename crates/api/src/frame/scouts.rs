@@ -96,8 +96,9 @@ impl Frame {
     pub(super) fn expect_misses(&mut self) {
         if self.scouts.scoutings.is_empty() {
             self.scouts.scoutings = vec![0; self.events.len()];
-            self.scouts.expected =
-                (0..self.events.len()).filter(|&event| self.may_miss(event)).collect();
+            self.scouts.expected = (0..self.events.len())
+                .filter(|&event| self.may_miss(self.packed_keys(event).0))
+                .collect();
         }
     }
 
@@ -167,17 +168,19 @@ impl Frame {
 
     /// Whether an event's handler may itself look rows up. A scope of an index alone only serves its upkeep.
     fn reads_in_scope(&self, event: usize) -> bool {
-        self.scopes_of(event).any(|(table, reads)| reads && table.index().is_none())
+        self.scopes_of(self.packed_keys(event))
+            .any(|(table, reads)| reads && table.index().is_none())
     }
 
-    fn may_miss(&self, event: usize) -> bool {
-        self.scopes_of(event)
+    /// Whether a packed event is expected to look rows up. Any other does so only if it puts a row of an older type.
+    pub fn may_miss(&self, packed: &[u8]) -> bool {
+        self.scopes_of(PackedKeys(packed))
             .any(|(table, reads)| reads || self.settings.captured.contains(table.id()))
     }
 
     /// The table of each of an event's scopes, and whether it may read there.
-    fn scopes_of(&self, event: usize) -> impl Iterator<Item = (&TableSchema, bool)> {
-        self.packed_keys(event).with_reads().filter_map(|(key, reads)| {
+    fn scopes_of(&self, keys: PackedKeys) -> impl Iterator<Item = (&TableSchema, bool)> {
+        keys.with_reads().filter_map(|(key, reads)| {
             let table = &self.application.tables()[usize::from(table_of(key).0)];
             table.is_scope(key).then_some((table, reads))
         })

@@ -34,7 +34,8 @@ pub(super) enum Kind {
     AtHub,
     /// No other transaction in the window uses this row, and this one may write it. In a return, it has changed.
     Own,
-    /// Nobody in the window may write this row.
+    /// Nobody in the window may write this row. In an early return, the bytes are instead a key in a private
+    /// scope, and the next mention has its row.
     Copy,
     /// In a loan, one of the chunk's earlier copies from this range. Its place among those stands for the cell.
     Again,

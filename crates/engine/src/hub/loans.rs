@@ -3,8 +3,8 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{prefetch_after, prefetch_all};
-use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_api::erased::{prefetch_after, prefetch_all, slot_of};
+use ledgerline_protocol::codec::{Malformed, Reader, is_stored_key};
 
 use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
 use super::mail::{Pieces, cut_at};
@@ -116,14 +116,20 @@ impl Marked {
 
     /// Notes which rows the lanes have changed, and which they have passed to the hub.
     pub fn take_early(&mut self, pieces: &[Bytes]) -> Result<(), Malformed> {
-        let Marked { cells, rows, .. } = self;
+        let Marked { cells, rows, appended, .. } = self;
         prefetch_all(cells);
         for piece in pieces {
             rows.extend_from_slice(piece);
             let end = u32::try_from(rows.len()).expect("a range lends under 4 GiB in an epoch");
             let mut reader = Reader(piece);
             while !reader.is_empty() {
+                let start = end - reader.0.len() as u32;
                 let Mention { kind, cell, row } = Mention::read(&mut reader)?;
+                if kind == Kind::Copy {
+                    Mention::read(&mut reader)?;
+                    appended.push(start);
+                    continue;
+                }
                 let mark = cells.get_mut(cell as usize).filter(|it| it.state == State::Read);
                 let row_end = end - reader.0.len() as u32;
                 let changed = (kind == Kind::Own, row_end - row.len() as u32..row_end);
@@ -135,7 +141,8 @@ impl Marked {
 
     /// Stores the rows that lanes have changed, unless it has before, and those that the hub returns by cell.
     pub fn store(&mut self, by_cell: &[u8], store: &mut RangeRows) -> Result<(), Malformed> {
-        let Marked { facts, keys, cells, handles, rows, are_early_rows_stored, .. } = self;
+        let Marked { facts, keys, cells, handles, rows, appended, are_early_rows_stored, .. } =
+            self;
         if !std::mem::replace(are_early_rows_stored, true) {
             prefetch_all(cells);
             prefetch_all(handles);
@@ -147,6 +154,16 @@ impl Marked {
                 (mark.key(keys), handles[cell as usize], mark.row(rows))
             });
             store.write(facts.epoch, changed);
+            let mut by_key = Vec::with_capacity(appended.len());
+            for &start in &*appended {
+                let mut reader = Reader(&rows[start as usize..]);
+                let key = Mention::read(&mut reader)?.row.row();
+                let key =
+                    key.filter(|key| is_stored_key(key) && store.slots().contains(&slot_of(key)));
+                let key = key.ok_or(Malformed("a key has come to another range"))?;
+                by_key.push((key, RowHandle::default(), Mention::read(&mut reader)?.row.row()));
+            }
+            store.write(facts.epoch, by_key.into_iter());
         }
         prefetch_all(by_cell);
         let (mut reader, mut outcome) = (Reader(by_cell), Ok(()));

@@ -74,6 +74,8 @@ pub(super) struct Marked {
     pub chunk_ends: Vec<u32>,
     /// The rows that were read for the cells, and those that lanes have returned.
     pub rows: Vec<u8>,
+    /// Where among those each mention of a key begins that a lane has written in a private scope.
+    pub appended: Vec<u32>,
     pub are_early_rows_stored: bool,
     /// Whether those are too large to keep once the epoch has settled. It is known with the early returns.
     pub is_large: bool,
@@ -119,7 +121,7 @@ pub(super) enum State {
     Inherited,
     /// Wherever it is, the hub must ask for it.
     Withheld,
-    /// The key is a scope, and has no row.
+    /// The key is a shared scope, and has no row.
     Scope,
 }
 
@@ -355,6 +357,7 @@ impl Marks {
             marked.written_hashes.clear();
             marked.written_cells.clear();
             marked.scopes.clear();
+            marked.appended.clear();
             marked.are_early_rows_stored = false;
             self.spare.push(marked);
         }

@@ -2,21 +2,24 @@
 //!
 //! A transaction that has been lent all its rows is *private*: it commutes with every other in the window,
 //! so it runs here and now. The others are passed to the hub, with the rows that they have been lent.
+//! So is an event that would look a row up, though its [scopes](super::scopes) are private.
 
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Front, Slot, prefetch, prefetch_after, prefetch_all};
-use ledgerline_protocol::LaneId;
+use ledgerline_api::erased::{Frame, Front, Slot, prefetch, prefetch_after, prefetch_all};
 use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{LaneId, Layout};
 
 use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
 use super::chunk::Chunk;
 use super::facts::Facts;
 use super::keys::Use;
+use super::look_ups::LookedUp;
 use super::mail::{MISSHAPEN, Pieces};
 use super::opened::Opened;
 use super::runner::{Outcomes, Runner, SpareFrames};
+use super::scoped::Scopes;
 use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 
@@ -92,6 +95,9 @@ pub(super) fn run(
     let (mut writes, mut produced_bytes) = (0_u128, 0);
     let (mut members, mut slots, mut start) = (Vec::new(), Vec::new(), (0, 0));
     let group_size = (setup.layout.limits.chunk_events / GROUPS_PER_CHUNK).max(2);
+    let nothing = LookedUp::new(setup);
+    let scopes =
+        chunk.facts.may_have_scopes().then(|| Scopes::in_lane(&nothing, &facts, setup, guard));
     for (group, ends) in chunk.ends.chunks(group_size).enumerate() {
         members.clear();
         slots.clear();
@@ -108,6 +114,7 @@ pub(super) fn run(
                 && loans.are_all_here(uses)
                 && let opened = Opened::read(lane, &mut Reader(bytes))?
                 && !matches!(opened, Opened::Undeclared(..))
+                && !matches!(opened, Opened::Event(_, packed) if scopes.is_some() && runner.frame().may_miss(packed))
             {
                 let first = *first_slot.insert(slots.len());
                 for &used in uses {
@@ -118,7 +125,9 @@ pub(super) fn run(
             members.push(Member { bytes, uses, first_slot });
             start = end;
         }
-        runner.run((runner.len(), room_bytes.unwrap_or(0)), None, setup, guard)?;
+        let named_slots = runner.frame().slots();
+        runner.run((runner.len(), room_bytes.unwrap_or(0)), scopes.as_ref(), setup, guard)?;
+        loans.give_back_unnamed(runner.frame(), named_slots, &setup.layout);
         let mut ran = 0..runner.ran();
         for Member { bytes, uses, first_slot } in &members {
             let first_slot = first_slot.filter(|_| ran.next().is_some());
@@ -208,6 +217,18 @@ impl<'a> Loans<'a> {
                 prefetch_after(early, early.len(), 1);
                 Mention { kind, cell, row: frame.front(slot) }.write(early);
             }
+        }
+    }
+
+    /// Returns the rows that have been written in private scopes. Their slots come after the named ones.
+    #[inline(always)]
+    fn give_back_unnamed(&mut self, frame: &Frame, named_slots: usize, layout: &Layout) {
+        for (key, slot) in
+            frame.changed_in_scopes().filter(|(_, slot)| slot.0 as usize >= named_slots)
+        {
+            let early = &mut self.early[usize::from(layout.range_of(key).0)];
+            Mention { kind: Kind::Copy, cell: 0, row: Front::of(Some(key)) }.write(early);
+            Mention { kind: Kind::Own, cell: 0, row: frame.front(slot) }.write(early);
         }
     }
 

@@ -22,6 +22,8 @@ pub(super) struct Scopes<'a> {
     /// The memory for the rows that calls copy from those.
     copies: RefCell<Bump>,
     round: u32,
+    /// A lane has no rounds. It passes an event that misses to the hub.
+    is_in_lane: bool,
     /// If look-ups are calls, the positions of the epoch's events that the guard holds.
     held: Vec<u64>,
     facts: &'a Facts,
@@ -43,7 +45,27 @@ impl<'a> Scopes<'a> {
                 calls.filter(|call| (call.epoch, call.kind) == (facts.epoch, CallKind::Apply));
             (round, held) = (0, own.map(|call| call.position).collect());
         }
-        Scopes { looked_up, ranges, copies: RefCell::default(), round, held, facts, setup, guard }
+        Scopes {
+            is_in_lane: false,
+            looked_up,
+            ranges,
+            copies: RefCell::default(),
+            round,
+            held,
+            facts,
+            setup,
+            guard,
+        }
+    }
+
+    /// For a lane, which knows `nothing` of any scope.
+    pub fn in_lane(
+        nothing: &'a LookedUp,
+        facts: &'a Facts,
+        setup: &'a Setup,
+        guard: &'a dyn Guard,
+    ) -> Scopes<'a> {
+        Scopes { is_in_lane: true, ..Scopes::new((nothing, &[]), (facts, 0), setup, guard) }
     }
 
     fn calls<'c>(&'c self, copies: &'c mut Bump, allowed: Option<u32>) -> Calls<'c> {
@@ -107,7 +129,8 @@ impl<'a> Scopes<'a> {
 
     /// Scouts would be wasted if the next round brings the ranges, and could not be kept from a held event.
     pub fn may_scout(&self) -> bool {
-        self.held.is_empty()
+        !self.is_in_lane
+            && self.held.is_empty()
             && self.ranges.is_empty() != calls::are_made(&self.setup.layout, self.facts)
     }
 

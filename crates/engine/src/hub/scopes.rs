@@ -1,6 +1,10 @@
 //! The marks of scopes, and of the rows within them.
 //!
-//! A scope is always shared. A row within one is *withheld* if the window may write it through that scope,
+//! A parent's scope is *private* if one transaction may write under it, and nothing else in its epoch reaches
+//! a row there. It is lent like an absent row, and the lane runs that transaction if it looks nothing up. Earlier
+//! epochs don't matter then, since such writes depend on no row, and epochs are stored in order.
+//!
+//! Any other scope is shared. A row within a scope is *withheld* if the window may write it through that scope,
 //! or if its epoch both has that scope and may write the row. The hub then asks for it in its turn, when
 //! the epoch before has settled.
 //!
@@ -14,6 +18,7 @@ use ledgerline_api::erased::table_of;
 use ledgerline_protocol::Epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::cells::Cell;
 use super::marks::{Marked, State};
 use crate::Setup;
 
@@ -23,6 +28,15 @@ pub(super) struct ScopeMarks {
     /// For each table, the last epoch that had a scope there, and the last that might write any of its rows.
     scoped_in: Vec<Epoch>,
     wholly_written_in: Vec<Epoch>,
+}
+
+/// A parent that an epoch uses, or that an earlier one of its window may write under.
+struct Parent<'a> {
+    key: &'a [u8],
+    /// Its cell, if the epoch uses it.
+    cell: Option<Cell>,
+    /// Whether any of those epochs may write under it.
+    may_write: bool,
 }
 
 impl ScopeMarks {
@@ -58,7 +72,11 @@ impl ScopeMarks {
                 continue;
             };
             if schema.is_scope(key) {
-                mark.state = State::Scope;
+                let is_table_scoped = facts.wholly_scoped.contains(schema.id())
+                    && !planted!("a-private-append-escapes-a-tables-scope");
+                let is_table_used = is_table_scoped || is_in_window(self.wholly_written_in[table]);
+                let is_private = mark.may_write && mark.uses == 1 && !is_table_used;
+                mark.state = if is_private { State::Read } else { State::Scope };
                 scopes.push(cell);
             } else if is_in_window(self.wholly_written_in[table])
                 || mark.may_write && facts.wholly_scoped.contains(schema.id())
@@ -71,28 +89,33 @@ impl ScopeMarks {
         if children.is_empty() || planted!("a-named-key-is-a-phantom") {
             return;
         }
-        // Each parent that this epoch uses or an earlier one may write, with whether any may write it.
         let (mut parents, hash) =
-            (HashTable::<(&[u8], bool)>::new(), |key: &[u8]| xxh3_64_with_seed(key, self.seed));
-        let own = scopes.iter().map(|&cell| (cells[cell as usize], &keys[..]));
-        let earlier =
-            window.filter(|_| !forgets).flat_map(|Marked { keys, cells, scopes, .. }| {
-                scopes
-                    .iter()
-                    .map(|&cell| (cells[cell as usize], &keys[..]))
-                    .filter(|(mark, _)| mark.may_write)
-            });
-        let mut add = |key, may_write| {
-            let entry = parents.entry(hash(key), |it| it.0 == key, |it| hash(it.0));
-            entry.or_insert((key, false)).get_mut().1 |= may_write;
+            (HashTable::<Parent>::new(), |key: &[u8]| xxh3_64_with_seed(key, self.seed));
+        let mut add = |key, cell, may_write| {
+            let entry = parents.entry(hash(key), |it| it.key == key, |it| hash(it.key));
+            entry.or_insert(Parent { key, cell, may_write }).get_mut().may_write |= may_write;
         };
-        own.for_each(|(mark, keys)| add(mark.key(keys), mark.may_write));
-        earlier.for_each(|(mark, keys)| add(mark.key(keys), true));
-        for (cell, parent) in children {
+        for &cell in &*scopes {
+            let mark = cells[cell as usize];
+            add(mark.key(keys), Some(cell), mark.may_write);
+        }
+        for Marked { keys, cells, scopes, .. } in window.filter(|_| !forgets) {
+            let marks = scopes.iter().map(|&cell| cells[cell as usize]);
+            marks.filter(|mark| mark.may_write).for_each(|mark| add(mark.key(keys), None, true));
+        }
+        for (cell, key) in children {
+            let Some(parent) = parents.find(hash(key), |parent| parent.key == key) else {
+                continue;
+            };
             let mark = &mut cells[cell as usize];
             let may_write = mark.may_write && !planted!("a-look-up-runs-beside-a-private-writer");
-            if parents.find(hash(parent), |it| it.0 == parent).is_some_and(|it| it.1 || may_write) {
+            if parent.may_write || may_write {
                 mark.state = State::Withheld;
+            }
+            if let Some(cell) =
+                parent.cell.filter(|_| !planted!("a-private-append-passes-a-named-row"))
+            {
+                cells[cell as usize].state = State::Scope;
             }
         }
     }

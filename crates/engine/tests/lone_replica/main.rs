@@ -2,6 +2,7 @@
 //! replay to get as far as the first run did, and no event to run under another's name.
 
 mod ahead;
+mod appends;
 mod bursts;
 mod pins;
 mod producers;

@@ -72,6 +72,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.
+- [scopes-on-the-hub](scopes-on-the-hub.md): what is serial in an epoch with scopes, and appends that stay in their lane.
 - [indexes](indexes.md): entries that the API writes, and building one between two configurations.
 - [outputs](outputs.md): emitted records and changes are merged in lane order, after the receipts.
 - [expiries-in-the-feed](expiries-in-the-feed.md): the shard that publishes a row's changes also keeps its deadline.
@@ -276,6 +277,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [smaller-fixes-of-0.2](runs/smaller-fixes-of-0.2.md): the same for events with schemas, and for timers.
 - [cost-of-the-cures](runs/cost-of-the-cures.md): the main job before and after those cures, in turns.
 - [first-timing-of-the-hub](runs/first-timing-of-the-hub.md): the hub, the planner and b4edeaf4 in turns, in one process and on 2 × 2.
+- [every-load-on-both-schedulers](runs/every-load-on-both-schedulers.md): the same three on all of `bench`'s loads, the statements example and TPC-C.
 - [checks-of-the-cures](runs/checks-of-the-cures.md): what independent tests of the cures for files, clocks and starting over found.
 - [last-check-of-the-fixes](runs/last-check-of-the-fixes.md): the release check, new seeds and the cost of all those fixes.
 

@@ -48,12 +48,12 @@ one round trip every 10 s. Saving the marks instead would put the scheduler into
 
 ## Scopes, searches and pages
 
-Every event with a scope runs on the hub. A parent's scope is a key of its rows' range, and every range learns of a table's. A named row
+Every event with a scope runs on the hub, but for [private appends](scopes-on-the-hub.md). A parent's scope is a key of its rows' range, and every range learns of a table's. A named row
 is *withheld* if the window may write it through a scope, or if its epoch has a scope over it and may write it. The hub asks for such rows as it does for look-ups.
 
 - **The hub's look-ups** in epoch *e* are answered once *e* − 1 has settled. Answering sooner, under an overlay, would give the right rows, but
   the answer's bytes would depend on timing, and replicas would disagree. So an epoch with look-ups has a serial round trip, as with the planner.
-- *Not built:* **a scope that is private by the rule above** could run in its lane, as its owner's rows cannot change meanwhile. The hub could keep what
+- *Not built:* **a scope that is read, and private by the rule above,** could run in its lane, as its owner's rows cannot change meanwhile. The hub could keep what
   it has learnt of a scope while all its writers stay at the hub. A parent's loan could carry its last few rows.
 - **On a ledger of one node a look-up is a call,** and no message, unless the row is cold. With several nodes that is *not built*: what the hub asks of
   others must not depend on its own memory.

@@ -87,6 +87,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 - [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys; how one wrong clock blocked every client, and two bodies shared a hash.
 - [admission](admission.md): overload waits unread behind a window that counts epochs, and even a refusal has a price.
+- [fairness](fairness.md): flows take turns, and a flooded lane keeps its pipeline short while a light client is there.
 - [hedging-clients](hedging-clients.md): when and where clients send a second copy, and how its effect is checked.
 - [silent-nodes](silent-nodes.md): how the HTTP clients get round a dead zone.
 - [forged-tickets](forged-tickets.md): a producer could make an HTTP client get another event's result.

@@ -48,6 +48,7 @@ mod spill;
 mod timers;
 mod topics;
 mod transaction;
+mod turns;
 
 pub use guard::{Attempt, Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};

@@ -27,6 +27,9 @@ use crate::{Broker, Close, Response, Room, admin, fetch, groups, metadata, offse
 
 /// librdkafka sends each partition's batch in a request of its own, every 5 ms.
 const MOST_UNANSWERED: usize = 1024;
+/// The last part in so many of the room for produce requests is not for a connection that has over one in so many.
+const KEPT_PARTS: usize = 4;
+const CROWDING_PARTS: usize = 32;
 const MOST_LOGIN_BYTES: usize = 4 << 10;
 /// Kafka's own limit.
 const MOST_PRODUCE_BYTES: usize = 100 << 20;
@@ -45,6 +48,10 @@ pub struct Connection {
     flows: Flows,
     /// Oldest first.
     unanswered: VecDeque<(Pending, Room)>,
+    /// The room that those take.
+    unanswered_bytes: usize,
+    /// Whether it has so much of the room for produce requests that the rest is left to others.
+    has_had_its_share: bool,
     is_closing: bool,
     software: Software,
 }
@@ -77,6 +84,8 @@ impl Connection {
             allowance: Arc::new(Allowance::new()),
             flows: Flows::new(broker.clone()),
             unanswered: VecDeque::new(),
+            unanswered_bytes: 0,
+            has_had_its_share: false,
             is_closing: false,
             software: Software::Other,
             broker,
@@ -95,7 +104,16 @@ impl Connection {
 
     /// Whether to read another request now.
     pub fn wants_request(&self) -> bool {
-        !self.is_closing && self.unanswered.len() < MOST_UNANSWERED && self.flows.have_room()
+        !self.is_closing
+            && !self.has_had_its_share
+            && self.unanswered.len() < MOST_UNANSWERED
+            && self.flows.have_room()
+    }
+
+    fn is_crowding(&self) -> bool {
+        let share = &self.broker.memory.produce;
+        self.unanswered_bytes > share.bytes() / CROWDING_PARTS
+            && share.free_bytes() < share.bytes() / KEPT_PARTS
     }
 
     /// Whether every request has had its response.
@@ -146,6 +164,8 @@ impl Connection {
             Ok(mut pending) => {
                 if let Pending::Produce(producing) = &mut pending {
                     producing.give_back(&mut room);
+                    self.unanswered_bytes += room.bytes();
+                    self.has_had_its_share = self.is_crowding();
                 }
                 self.unanswered.push_back((pending, room));
             }
@@ -173,7 +193,11 @@ impl Connection {
                 producing.answer(&mut self.flows, self.broker.clock.now())
             }
         };
-        self.unanswered.pop_front();
+        if let Some((Pending::Produce(_), room)) = self.unanswered.pop_front() {
+            self.unanswered_bytes -= room.bytes();
+            drop(room);
+            self.has_had_its_share &= self.is_crowding();
+        }
         self.is_closing |= response.is_err();
         Poll::Ready(response)
     }

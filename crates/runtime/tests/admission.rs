@@ -10,6 +10,7 @@ use ledgerline_runtime::gateway::{Permit, Window};
 /// What a request of a thousand small events counts for.
 const REQUEST_BYTES: usize = 400_000;
 const EPOCHS_IN_FLIGHT: u64 = 8;
+const FLOOD: u64 = 0;
 const NODES: u16 = 4;
 /// So many requests fill an epoch.
 const EPOCH_REQUESTS: usize = 8;
@@ -25,7 +26,7 @@ fn window(request_memory_bytes: usize) -> Arc<Window> {
 }
 
 fn fill(window: &Arc<Window>) -> Vec<Permit> {
-    let enter = || tokio::task::unconstrained(window.enter(REQUEST_BYTES)).now_or_never();
+    let enter = || tokio::task::unconstrained(window.enter(FLOOD, REQUEST_BYTES)).now_or_never();
     std::iter::from_fn(|| enter().flatten()).collect()
 }
 
@@ -68,7 +69,7 @@ async fn a_window_keeps_its_share_through_epochs_of_other_events_and_keeps_to_it
 async fn requests_get_their_places_in_the_order_of_their_arrival_however_large_they_are() {
     let window = window(1 << 30);
     let mut places = fill(&window);
-    let (mut large, mut small) = (pin!(window.enter(1 << 40)), pin!(window.enter(1)));
+    let (mut large, mut small) = (pin!(window.enter(FLOOD, 1 << 40)), pin!(window.enter(FLOOD, 1)));
     assert!(poll!(&mut large).is_pending() && poll!(&mut small).is_pending());
     places.clear();
     let large = large.await.expect("it was the first to wait");
@@ -81,8 +82,9 @@ async fn requests_get_their_places_in_the_order_of_their_arrival_however_large_t
 async fn once_requests_are_being_refused_the_newest_goes_first() {
     let window = window(1 << 30);
     let mut places = fill(&window);
-    assert!(window.enter(REQUEST_BYTES).await.is_none());
-    let (mut older, mut newer) = (pin!(window.enter(1 << 40)), pin!(window.enter(1 << 40)));
+    assert!(window.enter(FLOOD, REQUEST_BYTES).await.is_none());
+    let (mut older, mut newer) =
+        (pin!(window.enter(FLOOD, 1 << 40)), pin!(window.enter(FLOOD, 1 << 40)));
     assert!(poll!(&mut older).is_pending() && poll!(&mut newer).is_pending());
     places.clear();
     let (older, newer) = tokio::join!(older, newer);
@@ -93,10 +95,10 @@ async fn once_requests_are_being_refused_the_newest_goes_first() {
 async fn requests_that_are_refused_or_leave_give_back_all_that_they_took() {
     let window = window(1 << 30);
     let mut places = fill(&window);
-    assert!(window.enter(REQUEST_BYTES).await.is_none());
+    assert!(window.enter(FLOOD, REQUEST_BYTES).await.is_none());
     {
         // This one is let in, and leaves before it has noticed.
-        let mut leaving = pin!(window.enter(REQUEST_BYTES));
+        let mut leaving = pin!(window.enter(FLOOD, REQUEST_BYTES));
         assert!(poll!(&mut leaving).is_pending());
         places[0].resize(0);
     }
@@ -106,4 +108,20 @@ async fn requests_that_are_refused_or_leave_give_back_all_that_they_took() {
         (report.admitted_bytes, report.waiting_requests, report.refused_requests),
         (0, 0, 1)
     );
+}
+
+#[tokio::test]
+async fn light_flows_pass_a_flood_that_fills_the_window_and_add_only_a_little_to_it() {
+    let window = window(1 << 30);
+    let _flood = fill(&window);
+    let mut waiting = pin!(window.enter(FLOOD, REQUEST_BYTES));
+    assert!(poll!(&mut waiting).is_pending());
+    let enter =
+        |flow| tokio::task::unconstrained(window.enter(flow, 5_000)).now_or_never().flatten();
+    let greedy = Vec::from_iter(std::iter::from_fn(|| enter(1)));
+    let others = Vec::from_iter((2..).map_while(enter));
+    assert!(greedy.len() > 10 && others.len() > 10, "{} and {}", greedy.len(), others.len());
+    let report = window.report();
+    assert!(report.admitted_bytes <= report.limit_bytes * 9 / 8 + 5_000);
+    assert!(poll!(&mut waiting).is_pending());
 }

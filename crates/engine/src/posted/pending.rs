@@ -1,7 +1,7 @@
 //! The copies of posted requests that one replica of a lane owes an answer.
 //!
-//! A copy keeps its events until the order log holds its last line, and those wait oldest first.
-//! Cutting only moves a cursor, so giving up the batches under way moves it back.
+//! A copy keeps its events until the order log holds its last line, and those wait oldest first in
+//! their [flow](Flow). Cutting only ends a copy's turn, so giving up the batches under way gives all theirs back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,7 +13,8 @@ use ledgerline_protocol::posted::Piece;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{Chunk, LaneId, Partition, Position, Post, Request, RequestKey, Ticket};
 
-use crate::sequencer::intake::Room;
+use crate::sequencer::intake::{Flow, Room};
+use crate::turns::Turns;
 
 /// About what a request takes in memory beside its events.
 const OVERHEAD_BYTES: usize = 400;
@@ -27,8 +28,8 @@ pub(crate) struct Pending {
     /// Those that still have their events, by their numbers, which count arrivals.
     queue: BTreeMap<u64, CopyId>,
     arrivals: u64,
-    /// The batches under way leave nothing to cut of the requests with lower numbers.
-    cursor: u64,
+    /// Those of which the batches under way leave something to cut.
+    uncut: Turns<Flow>,
     /// For each key in those batches, its fingerprint and the lines that they hold.
     under_way: BTreeMap<RequestKey, (u128, Range<u16>)>,
     pub events: usize,
@@ -97,6 +98,7 @@ impl Pending {
             Some(Events { number: self.arrivals, records, arrived_at: now, resume: (0, 0) });
         self.copies.insert(id_of(&request), Copy { request, events });
         self.queue.insert(self.arrivals, id_of(&request));
+        self.uncut.insert(Flow::of_post(&request), self.arrivals);
         self.arrivals += 1;
     }
 
@@ -119,6 +121,7 @@ impl Pending {
     fn dequeue(&mut self, Copy { request, events }: Copy, now: Duration) {
         let Some(Events { number, records, .. }) = events else { return };
         self.queue.remove(&number);
+        self.uncut.remove(Flow::of_post(&request), number);
         self.events -= usize::from(request.lines);
         self.bytes -= records.len() + OVERHEAD_BYTES;
         if self.queue.first_key_value().is_none_or(|(&oldest, _)| oldest > number) {
@@ -135,24 +138,26 @@ impl Pending {
     }
 
     pub fn has_uncut(&self) -> bool {
-        self.queue.last_key_value().is_some_and(|(&newest, _)| newest >= self.cursor)
+        !self.uncut.is_empty()
     }
 
-    pub fn next_uncut(&self) -> Option<Request> {
-        self.queue.range(self.cursor..).next().map(|(_, id)| self.copies[id].request)
+    /// The request whose turn it is, among the flows that may be served, and its number.
+    pub fn next_uncut(&self, may_serve: impl Fn(Flow) -> bool) -> Option<(Request, u64)> {
+        let (_, number) = self.uncut.next(may_serve)?;
+        Some((self.copies[&self.queue[&number]].request, number))
     }
 
-    /// Cuts a piece of the next uncut request, of which the log holds `logged_lines`. Returns
+    /// Cuts a piece of an uncut request, of which the log holds `logged_lines`. Returns
     /// whether the batch may take more. Only a batch's first request is split, so that most requests
     /// are one piece; its last event may overfill the room.
     pub fn cut(
         &mut self,
-        logged_lines: u16,
+        (number, logged_lines): (u64, u16),
         lane: LaneId,
         room: &mut Room,
         taken: &mut Vec<(Piece, Chunk)>,
     ) -> bool {
-        let Some((&number, id)) = self.queue.range(self.cursor..).next() else { return false };
+        let id = &self.queue[&number];
         let Some(&mut Copy { request, events: Some(ref mut queued) }) = self.copies.get_mut(id)
         else {
             panic!("a copy is queued for as long as it has its events");
@@ -168,7 +173,7 @@ impl Pending {
         }
         if fingerprint != request.fingerprint || first_line >= request.lines {
             // Another copy has the key. This one is answered or refused once that batch counts.
-            self.cursor = number + 1;
+            self.uncut.remove(Flow::of_post(&request), number);
             return true;
         }
         let (line, start) = Some(queued.resume).filter(|it| it.0 <= first_line).unwrap_or_default();
@@ -191,8 +196,9 @@ impl Pending {
         let records = rest.slice(..bytes);
         let chunk = Chunk { partition, from, to: from, count: count.into(), records };
         taken.push((Piece { first_line, count, ..Piece::whole(&request) }, chunk));
+        self.uncut.charge(Flow::of_post(&request), count.into());
         if first_line + count == request.lines {
-            self.cursor = number + 1;
+            self.uncut.remove(Flow::of_post(&request), number);
         }
         fits
     }
@@ -209,7 +215,9 @@ impl Pending {
 
     /// Undoes every cut that is not in the log, as those batches will never count.
     pub fn give_up_under_way(&mut self) {
-        self.cursor = 0;
+        for (&number, id) in &self.queue {
+            self.uncut.insert(Flow::of_post(&self.copies[id].request), number);
+        }
         self.under_way.clear();
     }
 }

@@ -19,7 +19,7 @@ use crate::posted::pending::{CopyId, Pending, id_of};
 use crate::posted::request_keys::{KeyTable, Placed};
 use crate::posted::seals::Seals;
 use crate::sequencer::head::Head;
-use crate::sequencer::intake::{Draft, Intake, Ordered, Room, Turn};
+use crate::sequencer::intake::{Draft, Flow, Intake, Ordered, Room, Shares, Turn};
 
 /// A lane is busy once a request has waited this many times a sibling's allowed silence.
 const BUSY_AFTER: u32 = 80;
@@ -27,6 +27,8 @@ const BUSY_AFTER: u32 = 80;
 const LEFT_OUT_AFTER: u32 = 4;
 /// About the most of an answer that is sent again at once. The next inquiry gets more.
 const REPEATED_BYTES: usize = 8 << 20;
+/// A heavy flow's request is split to fit its window, but into no smaller pieces than this. Each takes a key's room.
+const LEAST_PIECE: usize = 1_024;
 /// The most copies that wait for an answer. The gateways of further ones ask again.
 const MOST_WAITERS: usize = 1 << 16;
 /// How many events may pass the bound on unpublished ones. A request that a gateway has sent can no
@@ -58,7 +60,7 @@ impl Posts {
     pub(crate) fn handle_post(
         &mut self,
         post: Post,
-        head: &Head,
+        (head, shares): (&Head, &mut Shares),
         leads: bool,
         context: &mut Context,
     ) {
@@ -69,10 +71,12 @@ impl Posts {
         // This refuses nothing, but has the gateway ask before it sends more. It is said early of a
         // growing backlog, so that gateways already ask when the bound is near.
         let is_filling = self.unpublished(context) > context.settings().most_unpublished / 8;
-        if leads && (is_filling || self.is_busy(head, context)) {
+        let flow = Flow::of_post(&request);
+        if leads && (is_filling || self.is_busy((flow, shares), head, context)) {
             context.reply_to_post(request.ticket, PostOutcome::Busy);
         }
-        if self.has_room(context) {
+        if self.has_room((flow, shares), context) {
+            shares.note_arrival(flow, request.lines.into(), context.now);
             self.pending.push(post, context.now);
         }
     }
@@ -80,7 +84,7 @@ impl Posts {
     pub(crate) fn handle_inquiry(
         &mut self,
         Inquiry { request, answered_lines, was_sent }: Inquiry,
-        head: &Head,
+        (head, shares): (&Head, &mut Shares),
         leads: bool,
         context: &mut Context,
     ) {
@@ -88,9 +92,14 @@ impl Posts {
             return;
         }
         if was_sent && let Some(post) = self.pending.with_events_of_twin(request) {
-            return self.handle_post(post, head, leads, context);
+            return self.handle_post(post, (head, shares), leads, context);
         }
-        let may_send = if was_sent { self.has_room(context) } else { !self.is_busy(head, context) };
+        let sender = (Flow::of_post(&request), &*shares);
+        let may_send = if was_sent {
+            self.has_room(sender, context)
+        } else {
+            !self.is_busy(sender, head, context)
+        };
         if may_send && (leads || was_sent) {
             context.reply_to_post(request.ticket, PostOutcome::Wanted);
         } else if leads {
@@ -163,19 +172,21 @@ impl Posts {
         refusal.into_iter().for_each(|outcome| context.reply_to_post(ticket, outcome));
     }
 
-    fn has_room(&self, context: &Context) -> bool {
-        self.pending.bytes < context.settings().post_buffer_bytes
-            && self.pending.len() < MOST_WAITERS
+    fn has_room(&self, (flow, shares): (Flow, &Shares), context: &Context) -> bool {
+        self.pending.bytes < shares.room_of(flow, context.settings().post_buffer_bytes)
+            && self.pending.len() < shares.room_of(flow, MOST_WAITERS)
     }
 
     /// It says so before it reaches its bounds, to leave room for the requests under way.
-    fn is_busy(&self, head: &Head, context: &Context) -> bool {
+    fn is_busy(&self, (flow, shares): (Flow, &Shares), head: &Head, context: &Context) -> bool {
         let settings = context.settings();
         let patience = settings.takeover_after * BUSY_AFTER;
         head.state.keys.pieces() >= nearly(settings.most_keys)
             || self.unpublished(context) >= nearly(settings.most_unpublished)
-            || !self.has_room(context)
+            || !self.has_room((flow, shares), context)
             || self.pending.oldest_arrival().is_some_and(|at| at + patience <= context.now)
+                // A minor flow does not wait behind the others, unless the lane is stalled.
+                && !(shares.is_minor(flow) && context.now < context.begun_at + patience / 4)
     }
 
     /// Whether a batch would take some of the queue.
@@ -215,13 +226,13 @@ impl Posts {
     /// Returns them, and a run of their events for each stream.
     fn take(
         &mut self,
-        room: &mut Room,
+        (room, shares): (&mut Room, &mut Shares),
         head: &Head,
         context: &mut Context,
     ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
         let mut taken = Vec::new();
         while self.are_due(head, context)
-            && let Some(request) = self.pending.next_uncut()
+            && let Some((request, number)) = self.pending.next_uncut(|flow| shares.may_take(flow))
         {
             match self.keys.look_up(&request, &head.state.keys, head.epoch) {
                 Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
@@ -229,8 +240,23 @@ impl Posts {
                     self.dismiss(id_of(&request), Some(PostOutcome::Expired), head, context);
                 }
                 Ok(known) => {
-                    if !self.pending.cut(known.lines(), head.state.lane, room, &mut taken) {
-                        break;
+                    let is_heavy = shares.is_heavy(Flow::of_post(&request));
+                    let most_events =
+                        if is_heavy { shares.spare.max(LEAST_PIECE) } else { usize::MAX };
+                    let given = room.events.min(most_events);
+                    let (mut left, before) = (Room { events: given, ..*room }, taken.len());
+                    let goes_on = self.pending.cut(
+                        (number, known.lines()),
+                        head.state.lane,
+                        &mut left,
+                        &mut taken,
+                    );
+                    *room = Room { events: room.events - (given - left.events), ..left };
+                    shares.note_taken(taken[before..].iter().map(|(_, chunk)| chunk.count).sum());
+                    match goes_on {
+                        true => {}
+                        false if is_heavy => shares.spare = 0,
+                        false => break,
                     }
                 }
             }
@@ -299,7 +325,8 @@ impl Intake for Posts {
             draft.posted.seals = self.seals.take();
         }
         if turn.takes_events {
-            let (pieces, runs) = self.take(&mut draft.room, turn.head, context);
+            let (pieces, runs) =
+                self.take((&mut draft.room, &mut draft.shares), turn.head, context);
             draft.posted.cohorts = self.keys.cohorts_of(&pieces, &turn.head.state.keys);
             draft.posted.pieces = pieces;
             draft.runs.extend(runs);

@@ -10,6 +10,7 @@ mod naming;
 mod posting;
 mod producing;
 mod route;
+mod sharing;
 mod timing;
 
 use std::sync::Arc;
@@ -338,6 +339,7 @@ impl Replica {
         }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
+        sharing::handle_done(&mut self.lanes, &trace, context);
         (context.done, context.done_events) = (epoch, trace.all_events);
         self.stands_still_at = context.now + STANDSTILL;
         context.builds.note_done(epoch);
@@ -406,6 +408,7 @@ impl Replica {
             is_short: unsaved_bytes > most / 2,
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,
+            is_nearly_full: unsaved_bytes > most - most / 4,
             log_is_full: self.log_is_full,
             backpressure_on_reads: self.log_is_full
                 || unsaved_bytes > most.saturating_add(most / 4),

@@ -63,7 +63,8 @@ impl Replica {
                 for copy in copies.iter().filter(|it| it.is_sound(context.layout())) {
                     let lane = find(&mut self.lanes, context.layout().lane_of(copy.partition));
                     if let Some(lane) = lane {
-                        lane.sequencer.intakes.produced.push(copy.clone(), context);
+                        let intakes = &mut lane.sequencer.intakes;
+                        intakes.produced.push(copy.clone(), &mut intakes.shares, context);
                     }
                 }
             }

@@ -8,6 +8,7 @@ use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Prop
 use super::Replica;
 use crate::jobs::Product;
 use crate::sequencer::declare::Declared;
+use crate::sequencer::intake::{Flow, work_of};
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{Awaited, Finished, Input, LogCommand, MeshCommand, Output, Stop};
@@ -204,6 +205,9 @@ impl Replica {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
             Message::Leaving(hold) => self.leavers.note(from, hold, context.now),
+            Message::LightestFlow(lane, weight) => {
+                super::sharing::handle_lightest(&mut self.lanes, (lane, weight), context);
+            }
             Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
             Message::Bulletin(_) | Message::Record(..) => {}
@@ -294,7 +298,9 @@ impl Replica {
             && read.scan.as_ref().is_none_or(|scan| self.shard.context.setup.can_scan(scan))
             && let Some(lane) = find(&mut self.lanes, lane_for(&read, self.shard.context.layout()))
         {
-            lane.sequencer.intakes.reads.push(read, self.shard.context.now);
+            let (intakes, now) = (&mut lane.sequencer.intakes, self.shard.context.now);
+            intakes.shares.note_arrival(Flow::of_read(&read), work_of(&read), now);
+            intakes.reads.push(read, now);
         }
     }
 }

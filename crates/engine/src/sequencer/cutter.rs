@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::clock::{Clock, IDLE_STEP};
 use crate::sequencer::head::Head;
-use crate::sequencer::intake::{Intake, Intakes, MOST_READS, Ordered, Room, Turn};
+use crate::sequencer::intake::{Intake, Intakes, MOST_READS, Ordered, Room, Turn, work_of};
 use crate::sequencer::leadership::Leadership;
 use crate::{Awaited, LogCommand};
 
@@ -58,6 +58,8 @@ pub(crate) struct Pace {
     pub has_backlog: bool,
     /// Some node has no room for more until a checkpoint is complete, so new events wait for that.
     pub is_full: bool,
+    /// Some node is three quarters of the way there.
+    pub is_nearly_full: bool,
     /// The order log has room only for the batches that are under way, and for checkpoints.
     pub log_is_full: bool,
     /// No reads either, as their rows and payloads are kept too.
@@ -188,6 +190,10 @@ impl Sequencer {
         let bytes: usize = batch.runs.iter().map(|run| run.bytes()).sum();
         let had_room =
             batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2;
+        let (shares, reads) = (&mut self.intakes.shares, batch.reads.iter().map(work_of));
+        let work = batch.events() + reads.sum::<usize>();
+        shares.handle_ordered((batch.header.epoch, work), ours.is_some(), context.now);
+        let had_room = had_room && !shares.is_holding();
         let ordered = Ordered { batch, is_ours: ours.is_some(), had_room };
         self.intakes.all_mut().into_iter().for_each(|it| it.handle_ordered(ordered, head, context));
     }
@@ -255,6 +261,7 @@ impl Sequencer {
             takes_events,
             takes_sources,
             takes_firings,
+            takes_floods: !pace.is_nearly_full || self.last_turn != context.complete,
         }
     }
 

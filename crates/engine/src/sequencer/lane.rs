@@ -17,6 +17,7 @@ use crate::posted::request_keys::KeyTable;
 use crate::sequencer::batches::Batches;
 use crate::sequencer::cutter::{Pace, Sequencer};
 use crate::sequencer::head::Head;
+use crate::sequencer::intake::Intakes;
 use crate::sequencer::receipts::ReceiptBook;
 use crate::{LogCommand, Stop};
 
@@ -79,12 +80,14 @@ impl Lane {
 
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
-        self.sequencer.intakes.posts.handle_post(post, &self.head, leads, context);
+        let Intakes { posts, shares, .. } = &mut self.sequencer.intakes;
+        posts.handle_post(post, (&self.head, shares), leads, context);
     }
 
     pub fn handle_inquiry(&mut self, inquiry: Inquiry, context: &mut Context) {
         let leads = self.speaks_for_lane(inquiry.request.after, context);
-        self.sequencer.intakes.posts.handle_inquiry(inquiry, &self.head, leads, context);
+        let Intakes { posts, shares, .. } = &mut self.sequencer.intakes;
+        posts.handle_inquiry(inquiry, (&self.head, shares), leads, context);
     }
 
     /// Whether this replica leads the lane. One that has been cut off may only think so, which shows

@@ -2,24 +2,28 @@
 //!
 //! A batch goes to every replica of its lane, so the failure of one delays nothing. If no verdict
 //! comes soon, the courier inquires, and sends the batch again only to a replica that lacks it.
-//! Overload waits here, behind a window for each lane, and is never refused.
+//! Overload waits here, behind a window for each lane, and is never refused. Producers take turns
+//! there, and one that has nothing waiting may go a little beyond the window.
 //!
 //! A gap may only mean that the mesh has lost the batch before. So a client hears of one only if it
 //! was found in a copy that was sent when none of that producer's earlier batches was pending.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::topics::{ProduceReply, Produced, Verdict};
+use ledgerline_protocol::topics::{ProduceReply, Produced, ProducerId, Verdict};
 use ledgerline_protocol::{LaneId, Message, NodeId};
 
 use crate::Output;
 use crate::context::Context;
+use crate::turns::Turns;
 
 /// A verdict is overdue after this many times the wait for a posted request's answer.
 const OVERDUE_AFTER: u32 = 4;
 /// The most copies in one inquiry.
 const MOST_INQUIRED: usize = 4096;
+/// One part in so many of a window is added for producers that have nothing waiting.
+const SPARE_PARTS: usize = 4;
 /// A message of batches is closed once it has this much.
 const MESSAGE_BYTES: usize = 256 << 10;
 /// A replica gives a batch up after this long. A gateway that was cut off for much longer could
@@ -43,7 +47,11 @@ struct Window {
     /// By their tickets' numbers.
     sent: BTreeMap<u64, Pending>,
     sent_bytes: usize,
-    unsent: VecDeque<Pending>,
+    /// Likewise.
+    unsent: BTreeMap<u64, Pending>,
+    turns: Turns<ProducerId>,
+    /// The producers that had nothing waiting when their oldest unsent batch came.
+    prompt: BTreeSet<ProducerId>,
     /// Whether any may [be early](Pending::is_early).
     has_early: bool,
     inquire_at: Duration,
@@ -65,13 +73,12 @@ impl ProduceCourier {
         for copy in batches {
             let window = self.lanes.entry(context.layout().lane_of(copy.partition)).or_default();
             let (arrived_at, is_oldest, is_early) = (context.now, false, false);
-            window.unsent.push_back(Pending {
-                copy,
-                arrived_at,
-                is_oldest,
-                is_early,
-                resent_to: 0,
-            });
+            let (producer, number) = (copy.stamp.producer, copy.ticket.number);
+            window.prompt.extend((!window.turns.has_line(producer)).then_some(producer));
+            window.turns.insert(producer, number);
+            window
+                .unsent
+                .insert(number, Pending { copy, arrived_at, is_oldest, is_early, resent_to: 0 });
         }
         self.deadline = Some(context.now);
     }
@@ -80,7 +87,7 @@ impl ProduceCourier {
     pub fn handle_withdrawn(&mut self, numbers: Vec<u64>, context: &Context) {
         let numbers = BTreeSet::from_iter(numbers);
         for (&lane, window) in &mut self.lanes {
-            window.unsent.retain(|pending| !numbers.contains(&pending.copy.ticket.number));
+            numbers.iter().for_each(|&number| drop(window.take_unsent(number)));
             let mut sent = Vec::new();
             for (number, pending) in
                 window.sent.extract_if(.., |number, _| numbers.contains(number))
@@ -170,12 +177,26 @@ impl Window {
     /// Takes batches in for as long as it holds no more than this.
     fn fill(&mut self, most_bytes: usize) -> Vec<Produced> {
         let mut copies = Vec::new();
-        while let Some(pending) = self.unsent.pop_front_if(|_| self.sent_bytes <= most_bytes) {
+        let prompt = std::mem::take(&mut self.prompt);
+        while self.sent_bytes <= most_bytes + most_bytes / SPARE_PARTS
+            && (self.sent_bytes <= most_bytes || !prompt.is_empty())
+            && let Some((producer, number)) = self
+                .turns
+                .next(|producer| self.sent_bytes <= most_bytes || prompt.contains(&producer))
+        {
+            self.turns.charge(producer, self.unsent[&number].copy.stamp.count as usize);
+            let pending = self.take_unsent(number).expect("it has a turn");
             self.sent_bytes += pending.copy.sent_bytes();
             copies.push(pending.copy.clone());
-            self.sent.insert(pending.copy.ticket.number, pending);
+            self.sent.insert(number, pending);
         }
         copies
+    }
+
+    fn take_unsent(&mut self, number: u64) -> Option<Pending> {
+        let pending = self.unsent.remove(&number)?;
+        self.turns.remove(pending.copy.stamp.producer, number);
+        Some(pending)
     }
 
     fn inquire(&mut self, arrived_by: Duration) -> Vec<(u64, u32)> {
@@ -214,8 +235,11 @@ impl Window {
             self.sent_bytes -= entry.get().copy.sent_bytes();
             old.push((entry.remove_entry().0, None));
         }
-        while let Some(pending) = self.unsent.pop_front_if(|pending| is_old(pending)) {
-            old.push((pending.copy.ticket.number, None));
+        while let Some((&number, _)) =
+            self.unsent.first_key_value().filter(|(_, first)| is_old(first))
+        {
+            self.take_unsent(number);
+            old.push((number, None));
         }
         if !old.is_empty() {
             context.output(Output::Produced(old));

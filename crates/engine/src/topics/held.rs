@@ -89,7 +89,7 @@ impl Held {
     pub fn release(&mut self, queues: &mut Queues, now: Duration) {
         self.released_bytes = self.queues.size.bytes;
         (self.flows, self.until) = Default::default();
-        while let Some(queued) = self.queues.pop() {
+        while let Some(queued) = self.queues.pop(|_| true) {
             queues.push(queued, now);
         }
     }

@@ -16,7 +16,7 @@ use super::queues::{Queued, Queues};
 use crate::context::Context;
 use crate::schemas::gate::SchemaGate;
 use crate::sequencer::head::Head;
-use crate::sequencer::intake::{Draft, Intake, Ordered, Room, Turn};
+use crate::sequencer::intake::{Draft, Flow, Intake, Ordered, Room, Shares, Turn};
 
 /// A copy is dropped once it has waited between one and two of these. That is far less than the time
 /// after which its producer may be forgotten, and its first batch taken a second time.
@@ -57,10 +57,15 @@ struct Judged {
 
 impl ProducedIntake {
     /// Queues a copy if there is room. Its gateway inquires after one that is dropped.
-    pub fn push(&mut self, copy: Produced, context: &Context) {
+    pub fn push(&mut self, copy: Produced, shares: &mut Shares, context: &Context) {
         let is_judged = self.verdicts.contains_key(&(copy.ticket, copy.attempt));
         let is_held = self.held.queues.has(copy.ticket, copy.attempt);
-        if !is_judged && !is_held && !self.answer_repeat(&copy) && self.has_room(context) {
+        let flow = Flow::Producer(copy.stamp.producer);
+        let buffer_bytes = context.settings().post_buffer_bytes;
+        let has_room = self.bytes() < shares.room_of(flow, buffer_bytes);
+        if !is_judged && !is_held && !self.answer_repeat(&copy) && has_room {
+            shares.note_arrival(flow, copy.stamp.count as usize, context.now);
+            shares.note_partition(flow, copy.partition);
             self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
         }
     }
@@ -112,7 +117,8 @@ impl ProducedIntake {
         context: &Context,
     ) {
         let under_way = self.under_way.iter().flatten().map(|it| (it.copy.ticket, it.copy.attempt));
-        let (under_way, has_room) = (BTreeSet::from_iter(under_way), self.has_room(context));
+        let under_way = BTreeSet::from_iter(under_way);
+        let has_room = self.bytes() < Shares::room_of_any(context.settings().post_buffer_bytes);
         for (number, attempt) in copies {
             let copy = (Ticket { node, number }, attempt);
             let verdict = match self.verdicts.get(&copy) {
@@ -270,8 +276,8 @@ impl ProducedIntake {
         ProducerRoom::of(used_bytes, context.settings().producers_bytes)
     }
 
-    fn has_room(&self, context: &Context) -> bool {
-        self.queues.size.bytes + self.held.queues.size.bytes < context.settings().post_buffer_bytes
+    fn bytes(&self) -> usize {
+        self.queues.size.bytes + self.held.queues.size.bytes
     }
 }
 
@@ -287,7 +293,8 @@ impl Intake for ProducedIntake {
         let (mut places, mut retries) = (BTreeSet::new(), Vec::new());
         while turn.takes_sources
             && (taken.is_empty() || room.events > 0 && room.bytes > 0)
-            && let Some(queued) = self.queues.pop()
+            && let Some(queued) =
+                self.queues.pop(|producer| draft.shares.may_take(Flow::Producer(producer)))
         {
             if self.answer_repeat(&queued.copy) {
                 continue;
@@ -302,6 +309,7 @@ impl Intake for ProducedIntake {
             let bytes = queued.copy.sent_bytes().max(queued.copy.expanded_bytes as usize);
             room.events = room.events.saturating_sub(queued.copy.stamp.count as usize);
             room.bytes = room.bytes.saturating_sub(bytes);
+            draft.shares.note_taken(queued.copy.stamp.count as usize);
             taken.push(queued);
         }
         retries.into_iter().for_each(|queued| self.queues.push(queued, context.now));

@@ -1,22 +1,22 @@
 //! The produced batches that wait at one replica for a place in its lane's batch.
 //!
-//! Each gateway has a queue in the order of its tickets, so a copy that is sent again goes before
-//! the later batches of its producer. The gateways take turns.
+//! A producer's batches from one gateway go in the order of their tickets, so a copy that is sent again
+//! goes before its later ones. The producers take [turns](Turns).
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use ledgerline_protocol::topics::Produced;
+use ledgerline_protocol::topics::{Produced, ProducerId};
 use ledgerline_protocol::{NodeId, Ticket};
 
 use crate::sequencer::intake::Room;
+use crate::turns::Turns;
 
 #[derive(Default)]
 pub(super) struct Queues {
     /// None is empty.
     gateways: BTreeMap<NodeId, Queue>,
-    last_served: Option<NodeId>,
+    turns: Turns<(ProducerId, NodeId)>,
     pub size: Room,
 }
 
@@ -44,9 +44,11 @@ impl Queues {
         self.size.bytes += queued.copy.sent_bytes();
         let new = || Queue { copies: BTreeMap::new(), served_at: now, passed_over: 0 };
         let queue = self.gateways.entry(ticket.node).or_insert_with(new);
+        let line = queued.line();
         if let Some(replaced) = queue.copies.insert(ticket.number, queued) {
-            replaced.leave(&mut self.size);
+            replaced.leave(&mut self.size, &mut self.turns);
         }
+        self.turns.insert(line, ticket.number);
     }
 
     /// Whether it holds this attempt, or a later one.
@@ -58,13 +60,12 @@ impl Queues {
         self.gateways.get(&ticket.node)?.copies.get(&ticket.number)
     }
 
-    /// The oldest copy of the gateway whose turn it is.
-    pub fn pop(&mut self) -> Option<Queued> {
-        let later = self.gateways.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
-        let (&node, queue) = later.chain(&self.gateways).next()?;
-        let number = *queue.copies.keys().next()?;
-        self.last_served = Some(node);
-        self.remove(Ticket { node, number })
+    /// The oldest copy of the producer whose turn it is, among those that may be served.
+    pub fn pop(&mut self, may_serve: impl Fn(ProducerId) -> bool) -> Option<Queued> {
+        let (line @ (_, node), number) = self.turns.next(|(producer, _)| may_serve(producer))?;
+        let ticket = Ticket { node, number };
+        self.turns.charge(line, self.get(ticket)?.copy.stamp.count as usize);
+        self.remove(ticket)
     }
 
     /// Drops the copies that a batch which counts has made needless.
@@ -84,7 +85,7 @@ impl Queues {
         self.gateways.retain(|_, queue| {
             while let Some(first) = queue.copies.first_entry().filter(|it| needless(&it.get().copy))
             {
-                first.remove().leave(&mut self.size);
+                first.remove().leave(&mut self.size, &mut self.turns);
             }
             !queue.copies.is_empty()
         });
@@ -93,7 +94,7 @@ impl Queues {
     pub fn drop_arrivals_before(&mut self, limit: Duration) {
         for queue in self.gateways.values_mut() {
             let stale = queue.copies.extract_if(.., |_, it| it.arrived_at < limit);
-            stale.for_each(|(_, it)| it.leave(&mut self.size));
+            stale.for_each(|(_, it)| it.leave(&mut self.size, &mut self.turns));
         }
         self.gateways.retain(|_, queue| !queue.copies.is_empty());
     }
@@ -109,13 +110,18 @@ impl Queues {
         if queue.copies.is_empty() {
             self.gateways.remove(&ticket.node);
         }
-        queued.leave(&mut self.size);
+        queued.leave(&mut self.size, &mut self.turns);
         Some(queued)
     }
 }
 
 impl Queued {
-    fn leave(&self, size: &mut Room) {
+    fn line(&self) -> (ProducerId, NodeId) {
+        (self.copy.stamp.producer, self.copy.ticket.node)
+    }
+
+    fn leave(&self, size: &mut Room, turns: &mut Turns<(ProducerId, NodeId)>) {
+        turns.remove(self.line(), self.copy.ticket.number);
         size.events -= self.copy.stamp.count as usize;
         size.bytes -= self.copy.sent_bytes();
     }

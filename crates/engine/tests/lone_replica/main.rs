@@ -4,6 +4,7 @@
 mod ahead;
 mod appends;
 mod bursts;
+mod floods;
 mod pins;
 mod producers;
 mod put_off;

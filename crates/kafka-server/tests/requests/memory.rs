@@ -67,3 +67,19 @@ fn unwritten_responses_of_old_records_leave_room_for_other_readers() {
     }
     assert!(unwritten.iter().all(|response| response.bytes.len() > 100_000));
 }
+
+#[test]
+fn a_flooding_connection_is_no_longer_read_while_others_still_find_room() {
+    let rig = Rig::with(|settings| settings.memory_bytes = 8 * SHARE_BYTES);
+    let request = |index| produce(SOURCE, index, plain(&"x".repeat(200_000)));
+    let (mut flood, mut light, mut sent) = (rig.connect(0), rig.connect(0), 0);
+    while flood.connection.wants_request() {
+        flood.send(9, &request(0));
+        sent += 1;
+    }
+    assert!(sent > 5, "{sent}");
+    light.send(9, &request(0));
+    assert!(light.acknowledgement().is_ok());
+    (0..sent).for_each(|_| assert!(flood.acknowledgement().is_ok()));
+    assert!(flood.connection.wants_request());
+}

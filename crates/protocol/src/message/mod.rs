@@ -313,6 +313,8 @@ pub enum Message {
     Leaving(Hold),
     /// From a shell to its siblings' shells: it is appending this record to the order log. No engine sends or sees it.
     Record(LaneId, #[serde(with = "sliced")] Bytes),
+    /// The recent work of the lightest client of a lane, for whose sake floods are held back.
+    LightestFlow(LaneId, u64),
 }
 
 /// What lanes leave out of their batches while a stopping node waits for its checkpoint.

@@ -6,6 +6,8 @@
 //!
 //! A request that finds the window full waits its turn with its body unread, which costs next to
 //! nothing. That rides out a burst or a stall. Only a request that waits too long is refused.
+//!
+//! A flood does not keep others out: a *flow* of requests that has little in the window may go beyond it.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -23,6 +25,8 @@ use utoipa::ToSchema;
 const SPARE_EPOCHS: u64 = 4;
 /// About what a small event counts for, with its result.
 const EVENT_BYTES: usize = 400;
+/// Light flows may add one part in this many to a full window, and each of them half of that.
+const SPARE_PARTS: usize = 8;
 /// A request that has waited this long is refused.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A gateway counts as overloaded for a second after a refusal, and requests then wait only this long.
@@ -52,7 +56,9 @@ struct State {
     answered_bytes: usize,
     /// Requests go by their numbers, which count arrivals.
     arrivals: u64,
-    admitted: HashMap<u64, usize>,
+    /// Each with its flow and its bytes.
+    admitted: HashMap<u64, (u64, usize)>,
+    bytes_by_flow: HashMap<u64, usize>,
     admitted_bytes: usize,
     waiting: BTreeMap<u64, Waiter>,
     /// Whether a task looks out for requests that have waited too long.
@@ -63,6 +69,7 @@ struct State {
 }
 
 struct Waiter {
+    flow: u64,
     bytes: usize,
     since: Instant,
     /// Dropping this refuses the request.
@@ -120,15 +127,15 @@ impl Window {
         }
     }
 
-    /// Waits for a place for a request that counts for `bytes`, or returns `None` to refuse it.
-    pub async fn enter(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
+    /// Waits for a place for a request that counts for `bytes`, or returns `None` to refuse it. Requests
+    /// that seem to be one client's have the same `flow`.
+    pub async fn enter(self: &Arc<Self>, flow: u64, bytes: usize) -> Option<Permit> {
         let (admit, admitted);
         let place = {
             let state = &mut *self.0.lock();
             state.arrivals += 1;
-            if state.waiting.is_empty() && state.has_room() {
-                state.admitted.insert(state.arrivals, bytes);
-                state.admitted_bytes += bytes;
+            if state.waiting.is_empty() && state.has_room() || state.has_spare_room(flow, bytes) {
+                state.admit(state.arrivals, flow, bytes);
                 return Some(Permit {
                     window: self.clone(),
                     number: state.arrivals,
@@ -136,7 +143,9 @@ impl Window {
                 });
             }
             (admit, admitted) = oneshot::channel();
-            state.waiting.insert(state.arrivals, Waiter { bytes, since: Instant::now(), admit });
+            state
+                .waiting
+                .insert(state.arrivals, Waiter { flow, bytes, since: Instant::now(), admit });
             state.admit_waiting();
             if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_watched, true) {
                 tokio::spawn(self.clone().refuse_overdue());
@@ -189,6 +198,29 @@ impl State {
         self.admitted_bytes <= self.limit_bytes() || self.epochs == 0
     }
 
+    fn has_spare_room(&self, flow: u64, bytes: usize) -> bool {
+        let spare_bytes = self.limit_bytes() / SPARE_PARTS;
+        let own_bytes = self.bytes_by_flow.get(&flow).unwrap_or(&0).saturating_add(bytes);
+        own_bytes <= spare_bytes / 2 && self.admitted_bytes <= self.limit_bytes() + spare_bytes
+    }
+
+    fn admit(&mut self, number: u64, flow: u64, bytes: usize) {
+        self.admitted.insert(number, (flow, bytes));
+        self.admitted_bytes += bytes;
+        *self.bytes_by_flow.entry(flow).or_default() += bytes;
+    }
+
+    /// Returns the request's flow and bytes, if it was admitted.
+    fn release(&mut self, number: u64) -> Option<(u64, usize)> {
+        let (flow, bytes) = self.admitted.remove(&number)?;
+        self.admitted_bytes -= bytes;
+        match self.bytes_by_flow.get(&flow).map_or(0, |all| all - bytes) {
+            0 => self.bytes_by_flow.remove(&flow),
+            left => self.bytes_by_flow.insert(flow, left),
+        };
+        Some((flow, bytes))
+    }
+
     fn is_overloaded(&self) -> bool {
         self.refused_at.is_some_and(|at| at.elapsed() < PATIENCE)
     }
@@ -198,11 +230,10 @@ impl State {
     fn admit_waiting(&mut self) {
         let is_lifo = self.is_overloaded();
         while self.has_room()
-            && let Some((number, Waiter { bytes, admit, .. })) =
+            && let Some((number, Waiter { flow, bytes, admit, .. })) =
                 if is_lifo { self.waiting.pop_last() } else { self.waiting.pop_first() }
         {
-            self.admitted.insert(number, bytes);
-            self.admitted_bytes += bytes;
+            self.admit(number, flow, bytes);
             let _ = admit.send(());
         }
     }
@@ -212,8 +243,8 @@ impl Permit {
     /// Changes what the request counts for. This never fails, even if it overfills the window.
     pub fn resize(&mut self, bytes: usize) {
         let state = &mut *self.window.0.lock();
-        let before = state.admitted.insert(self.number, bytes).expect("it was admitted");
-        state.admitted_bytes = state.admitted_bytes + bytes - before;
+        let (flow, _) = state.release(self.number).expect("it was admitted");
+        state.admit(self.number, flow, bytes);
         state.admit_waiting();
     }
 
@@ -227,8 +258,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let state = &mut *self.window.0.lock();
         state.waiting.remove(&self.number);
-        let Some(bytes) = state.admitted.remove(&self.number) else { return };
-        state.admitted_bytes -= bytes;
+        let Some((_, bytes)) = state.release(self.number) else { return };
         if self.was_answered {
             state.answered_bytes += bytes;
             match state.answered.back_mut() {

@@ -1,6 +1,7 @@
 //! Posting events. A single event is a batch of one, and a batch travels as one request: its lines
 //! are never parsed or waited for separately here.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -147,11 +148,13 @@ enum Route {
 async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
     let (body, arrived) = (Unread::new(body), Instant::now());
-    let mut place = api.gateway.window.enter(body.likely_room_bytes()).await.ok_or_else(|| {
-        Kind::Overloaded.because(
-            "the ledger is stalled, or is offered more than it can run; wait, and send less",
-        )
-    })?;
+    let bytes = body.likely_room_bytes();
+    let mut place =
+        api.gateway.window.enter(flow_of(stream, bytes), bytes).await.ok_or_else(|| {
+            Kind::Overloaded.because(
+                "the ledger is stalled, or is offered more than it can run; wait, and send less",
+            )
+        })?;
     let waited = arrived.elapsed();
     let (body, mut room) = receive(api, body, &mut place).await?;
     let receipt = |it: &Connection| Some((it.receipt()?, it.unread_for));
@@ -205,6 +208,12 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
         Ok(answer(content_type, room, results))
     });
     run.await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error.to_string()).into()))
+}
+
+/// A flood over HTTP takes many connections, so it shows by its stream and the size of its requests.
+fn flow_of(stream: &str, room_bytes: usize) -> u64 {
+    let size_class = [8 << 10, 64 << 10].partition_point(|&most| most < room_bytes);
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((stream, size_class))
 }
 
 /// Reads a body. One that is slow in coming takes no room in the window until it is here.

@@ -6,9 +6,11 @@
 mod calendar;
 mod decisions;
 mod firings;
+mod gauge;
 mod group_calls;
 mod queue;
 mod reads;
+mod shares;
 mod sources;
 
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use self::firings::Firings;
 use self::group_calls::GroupCalls;
 pub(crate) use self::reads::MOST_READS;
 use self::reads::Reads;
+pub(crate) use self::shares::{Flow, Shares, work_of};
 use self::sources::Sources;
 use crate::context::Context;
 use crate::posted::posts::Posts;
@@ -84,6 +87,8 @@ pub(crate) struct Turn<'a> {
     /// Events of sources wait for the publisher too.
     pub takes_sources: bool,
     pub takes_firings: bool,
+    /// If not, what room is left is for the [light flows](Shares).
+    pub takes_floods: bool,
 }
 
 /// A batch that counts.
@@ -118,6 +123,8 @@ pub(crate) struct Draft {
     /// The lane's gate, for as long as the intakes cut. What it has let in then becomes `schemas`.
     pub gate: SchemaGate,
     pub schemas: Vec<(u32, Resolution)>,
+    /// The lane's, likewise.
+    pub shares: Shares,
 }
 
 impl Draft {
@@ -146,6 +153,7 @@ pub(crate) struct Intakes {
     pub produced: ProducedIntake,
     pub sources: Sources,
     pub gate: SchemaGate,
+    pub shares: Shares,
 }
 
 impl Intakes {
@@ -160,6 +168,7 @@ impl Intakes {
             produced: ProducedIntake::default(),
             sources: Sources::new(state),
             gate: SchemaGate::new(state),
+            shares: Shares::default(),
         }
     }
 
@@ -207,11 +216,20 @@ impl Intakes {
     /// Cuts a batch. An intake of events leaves later ones up to half the room, if they need it.
     pub fn cut(&mut self, room: Room, turn: &Turn, context: &mut Context) -> Draft {
         let gate = std::mem::take(&mut self.gate);
-        let (mut draft, mut all) = (Draft { room, gate, ..Draft::default() }, self.all_mut());
+        let mut shares = std::mem::take(&mut self.shares);
+        shares.begin_batch(context.now);
+        if !turn.takes_floods {
+            shares.spare = 0;
+        } else if context.settings().publishes || self.firings.backlog().events > shares.window() {
+            // Those have no window, so holding other flows back would only give them more room.
+            shares.spare = usize::MAX;
+        }
+        let (mut draft, mut all) =
+            (Draft { room, gate, shares, ..Draft::default() }, self.all_mut());
         let mut rest = &mut all[..];
         while let Some((intake, later)) = rest.split_first_mut() {
-            let shares = intake.backlog().events > 0;
-            let needs = later.iter().filter(|it| shares && it.is_due(turn, context));
+            let has_events = intake.backlog().events > 0;
+            let needs = later.iter().filter(|it| has_events && it.is_due(turn, context));
             let needs = needs.map(|it| it.backlog());
             let Room { events, bytes } = draft.room;
             let left = Room {
@@ -219,12 +237,19 @@ impl Intakes {
                 bytes: needs.map(|it| it.bytes).sum::<usize>().min(bytes / 2),
             };
             draft.room = Room { events: events - left.events, bytes: bytes - left.bytes };
+            let has_work = has_events || intake.is_due(turn, context);
+            let later_events = later.iter().filter(|_| has_work).map(|it| it.backlog().events);
+            let spared = later_events.sum::<usize>().min(draft.shares.spare / 2);
+            draft.shares.spare -= spared;
             intake.cut(&mut draft, turn, context);
+            draft.shares.spare += spared;
             let Room { events, bytes } = draft.room;
             draft.room = Room { events: events + left.events, bytes: (bytes + left.bytes).max(1) };
             rest = later;
         }
         self.gate = std::mem::take(&mut draft.gate);
+        self.shares = std::mem::take(&mut draft.shares);
+        self.shares.end_batch();
         draft.schemas = self.gate.finish_batch();
         draft
     }

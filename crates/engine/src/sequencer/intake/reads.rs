@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Read, Ticket};
 
-use super::{Draft, Intake, Ordered, Turn};
+use super::{Draft, Flow, Intake, Ordered, Shares, Turn, work_of};
 use crate::context::Context;
 use crate::sequencer::head::Head;
 
@@ -55,12 +55,21 @@ impl Reads {
 
     /// Removes the newest reads until they have this many bytes, or their share of keys or pages; the
     /// last may go over. Returns them, and their bytes.
-    fn take(&mut self, most_bytes: usize, context: &Context) -> (Vec<Read>, usize) {
+    fn take(
+        &mut self,
+        most_bytes: usize,
+        shares: &mut Shares,
+        context: &Context,
+    ) -> (Vec<Read>, usize) {
         let most_keys = context.settings().batch_keys / 2;
         let most_page_bytes = MOST_PAGE_BYTES / usize::from(context.layout().lanes);
         let (mut taken, mut bytes, mut keys, mut page_bytes) = (Vec::new(), 0, 0, 0);
+        let mut held = Vec::new();
         while bytes <= most_bytes && keys <= most_keys && page_bytes <= most_page_bytes {
+            let is_held = |(read, _): &mut (Read, Duration)| !shares.may_take(Flow::of_read(read));
+            held.extend(std::iter::from_fn(|| self.waiting.pop_front_if(is_held)));
             let Some(read) = self.remove(0) else { break };
+            shares.note_taken(work_of(&read));
             bytes += key_bytes(&read);
             // A search has the hub fetch an entry for each row, and one more.
             let search = read.scan.as_ref().filter(|_| read.is_search);
@@ -68,6 +77,7 @@ impl Reads {
             page_bytes += read.scan.as_ref().map_or(0, |scan| scan.largest_page_bytes());
             taken.push(read);
         }
+        held.into_iter().rev().for_each(|waiting| self.waiting.push_front(waiting));
         (taken, bytes)
     }
 
@@ -97,7 +107,7 @@ impl Intake for Reads {
     /// Reads get up to half of a batch.
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
         if turn.takes_reads {
-            let (reads, bytes) = self.take(draft.room.bytes / 2, context);
+            let (reads, bytes) = self.take(draft.room.bytes / 2, &mut draft.shares, context);
             draft.reads = reads.into();
             draft.room.bytes = draft.room.bytes.saturating_sub(bytes);
         }

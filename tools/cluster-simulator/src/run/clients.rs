@@ -98,6 +98,15 @@ impl World {
         self.dice.pick(&roles)
     }
 
+    /// The next in a round of the running configuration's nodes.
+    pub(super) fn node_after(&self, last: Role) -> Role {
+        let is_asked = |&role: &Role| !(self.scenario.tests_liveness && self.is_doomed(role));
+        let roles =
+            Vec::from_iter(self.scenario.shapes[self.configuration].nodes().filter(is_asked));
+        let place = roles.iter().position(|&role| role == last);
+        roles[place.map_or(0, |place| (place + 1) % roles.len())]
+    }
+
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.
     pub(super) fn plan_traffic(&mut self, events: u64, span: Duration) {
         let largest_burst = self.dice.pick(&[3, 8, 30, events.max(1)]);

@@ -29,6 +29,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::clients::PATIENCE;
+use super::machines::Role;
 use super::{World, address, world};
 
 /// As many batches as stock clients leave unanswered.
@@ -64,9 +65,12 @@ impl World {
 }
 
 pub(super) async fn new_producer_id() -> i64 {
+    let mut tried = None;
     loop {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
-        if let Some(answer) = ask(4, &[request]).await.pop().filter(|it| it.error_code == 0) {
+        if let Some(answer) =
+            ask(&mut tried, 4, &[request]).await.pop().filter(|it| it.error_code == 0)
+        {
             return answer.producer_id.0;
         }
     }
@@ -82,8 +86,9 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
         requests.push(request_for(partition, world(|world| batch_of(world, events, sequence))));
     }
     let (mut acknowledged, mut end) = (0, 0);
+    let mut tried = None;
     while acknowledged < batches.len() {
-        for answer in ask(7, &requests[acknowledged..]).await {
+        for answer in ask(&mut tried, 7, &requests[acknowledged..]).await {
             let answer = &answer.responses[0].partition_responses[0];
             // A node may not have the stream's version yet, or may ask for a batch again after a
             // stall. No other refusal has a cause here.
@@ -124,8 +129,9 @@ async fn use_sequence_again(partition: Partition, producer_id: i64, first_batch:
     let impostor = writer.finish_at(0, Some(sequence), Compression::None);
     let requests = [impostor, retry].map(|batch| request_for(partition, batch));
     let pass = [NotLeaderOrFollower, RequestTimedOut, UnknownTopicOrPartition];
+    let mut tried = None;
     loop {
-        let answers = ask(7, &requests).await;
+        let answers = ask(&mut tried, 7, &requests).await;
         let mut answers = answers.iter().map(|answer| &answer.responses[0].partition_responses[0]);
         if answers.next().is_some_and(|answer| is_success(answer.error_code, &pass)) {
             let evidence = "another event was acknowledged under a taken sequence".to_owned();
@@ -231,9 +237,10 @@ async fn read(
     ) -> Result<(), ledgerline_simulator::Failure>,
 ) {
     use ResponseError::{KafkaStorageError, NotLeaderOrFollower, UnknownTopicOrPartition};
+    let mut tried = None;
     while next < end {
         let request = fetch_request(topic, partition, next);
-        let Some(answer) = ask(11, &[request]).await.pop() else { continue };
+        let Some(answer) = ask(&mut tried, 11, &[request]).await.pop() else { continue };
         let data = &answer.responses[0].partitions[0];
         if !is_success(
             data.error_code,
@@ -241,6 +248,7 @@ async fn read(
         ) {
             continue;
         }
+        tried = None;
         for batch in Batches::new(data.records.as_deref().unwrap_or_default()) {
             let batch = batch.expect("a node serves whole batches");
             let dated_ms = batch.timestamp_ms();
@@ -283,8 +291,9 @@ async fn latest_offset(topic: &TopicName, partition: Partition) -> u64 {
     let topic = ListOffsetsTopic::default().with_name(topic.clone());
     let topics = vec![topic.with_partitions(vec![wanted.with_timestamp(LATEST)])];
     let requests = [ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(topics)];
+    let mut tried = None;
     loop {
-        let Some(answer) = ask(2, &requests).await.pop() else { continue };
+        let Some(answer) = ask(&mut tried, 2, &requests).await.pop() else { continue };
         let found = &answer.topics[0].partitions[0];
         if is_success(
             found.error_code,
@@ -309,9 +318,19 @@ fn is_success(code: i16, pass: &[ResponseError]) -> bool {
     }
 }
 
-/// Sends some requests to any node in a row, and returns the answers that come in time.
-async fn ask<R: Request>(version: i16, requests: &[R]) -> Vec<R::Response> {
-    let (port, pause) = world(|it| (it.any_node().kafka_port(), it.dice.up_to(millis(40))));
+/// Sends some requests in a row, and returns the answers that come in time. They go to any node at first,
+/// and then to the one after the last that was `tried`. Chance alone could miss the only one that serves.
+async fn ask<R: Request>(
+    tried: &mut Option<Role>,
+    version: i16,
+    requests: &[R],
+) -> Vec<R::Response> {
+    let node = world(|it| match *tried {
+        Some(last) => it.node_after(last),
+        None => it.any_node(),
+    });
+    let port = tried.insert(node).kafka_port();
+    let pause = world(|it| it.dice.up_to(millis(40)));
     sleep(pause).await;
     let mut answers = Vec::new();
     let converse = async {

@@ -19,8 +19,27 @@ The VM's load average was about 100, and a busy sibling thread makes the same co
 
 The changes within a row were not measured apart. In quieter moments Rust took 231 ns.
 
-**What failed.** We expected 5,000 instructions. A payment is 58 steps of about 60 each, with their bounds checks and tags, and
+## The whole ledger
+
+`scripts/benchmark.sh --embedded --native --wallets 10000000 --rate 3300000 --warmup 1 --seconds 2`, with and without `--app`. The runs
+took turns on that VM, at a load average of about 30, and each was verified. In four of the six the generator fell behind.
+
+| | Results a second | The node's CPU, in µs an event |
+| --- | --- | --- |
+| SQL | 1,301,000, 1,541,000, 1,783,000 | 7.26, 7.31, 6.65 |
+| Rust | 2,802,000, 2,713,000, 3,103,000 | 5.22, 4.74, 5.00 |
+
+**The target of 70% is missed: the medians give 55%,** and their CPU 69%. One earlier pair, at a load of 100, gave 1,427,000 and 1,844,000.
+The trees were not timed this way, and no profile shows whether the serial step is still the limit.
+
+PostgreSQL 15.18 ran the same file at 4,260, 3,950 and 3,140 events/s, from 16, 32 and 64 connections of `pgbench` for 5 s each, at a load of
+about 100. An earlier run from 16 gave 2,400. Each `CALL` was one serializable, durable transaction, and 7 to 9% were retried. Its load was simpler:
+2 million wallets, one currency, no refunds, and one merchant with 15% of the payments. Its results were not verified.
+
+## What failed, and what is next
+
+We expected 5,000 instructions. A payment is 58 steps of about 60 each, with their bounds checks and tags, and
 loading and storing its rows takes 4,000 more. We also guessed that copying a value just after writing it stalls the processor.
 Copying it field by field took 676, 756 and 950 ns, so that was dropped.
 
-**Next.** Unpack events in the hub's parallel step, which has 800 instructions to save. Declare by steps too, as trees take 5,000 there.
+Next, unpack events in the hub's parallel step, which has 800 instructions to save. Declare by steps too, as trees take 5,000 there.

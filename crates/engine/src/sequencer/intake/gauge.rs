@@ -18,6 +18,8 @@ const CALMING_SPANS: u32 = 20;
 const LEAST_WINDOW: u64 = 256;
 /// A load that had to start slowly would build up a backlog, and pass for a flood.
 const LEAST_WINDOW_WHEN_CALM: u64 = 65_536;
+/// No lane has so much in flight. A window that grows in every span would overflow within seconds.
+const MOST_WINDOW: u64 = 1 << 24;
 const LITTLE_WORK: u64 = 8 * LEAST_WINDOW;
 /// The rate is measured over spans of this length. A stall is one span, however long it lasts, so the
 /// backlog after it finds the window as it was.
@@ -58,9 +60,9 @@ impl Gauge {
     }
 
     pub fn window(&self) -> u64 {
-        let by_time = self.peak_rate * self.depth().as_micros() as u64 / 1_000_000;
+        let by_time = self.peak_rate.saturating_mul(self.depth().as_micros() as u64) / 1_000_000;
         let least = if self.flooded_spans > 0 { LEAST_WINDOW } else { LEAST_WINDOW_WHEN_CALM };
-        by_time.max(self.needed_window).max(least)
+        by_time.max(self.needed_window).clamp(least, MOST_WINDOW)
     }
 
     /// `work_ahead` is what was in flight when the epoch was logged, with its own.

@@ -147,8 +147,9 @@ impl Shares {
         let window = self.gauge.window();
         // All of it in one epoch would leave the stages of the next ones idle.
         let since = (now - std::mem::replace(&mut self.cut_at, now)).min(self.gauge.depth());
-        let paced = 2 * window * since.as_micros() as u64 / self.gauge.depth().as_micros() as u64;
-        self.spare = window.saturating_sub(self.in_flight()).min(paced.max(1)) as usize;
+        // After a leap of the uptime, both can be years.
+        let paced = u128::from(2 * window) * since.as_micros() / self.gauge.depth().as_micros();
+        self.spare = window.saturating_sub(self.in_flight()).min(paced.max(1) as u64) as usize;
     }
 
     pub fn end_batch(&mut self) {

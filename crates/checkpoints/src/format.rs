@@ -35,7 +35,8 @@ impl Objects {
     }
 
     /// Gives a document that holds an identity this format at least, and leaves its content as it is.
-    async fn raise_format(&self, path: &str, format: Format) -> Result<()> {
+    /// Says whether it wrote.
+    pub async fn raise_format(&self, path: &str, format: Format) -> Result<bool> {
         let bytes = self.get(path).await?.ok_or_else(|| self.missing(path))?;
         let (content, found) = self.decode_with_version::<Box<RawValue>>(path, &bytes)?;
         if found < format {
@@ -46,7 +47,7 @@ impl Objects {
             }
             self.put(path, document::encode_identity(format, &content)).await?;
         }
-        Ok(())
+        Ok(found < format)
     }
 }
 
@@ -81,7 +82,9 @@ impl CheckpointStore {
     /// Records this format at least, which keeps all binaries that lack it away for good. They read the
     /// first identity or the running `configuration`'s, and refuse it.
     pub async fn raise_format(&self, configuration: u32, format: Format) -> Result<()> {
-        self.objects.raise_format(IDENTITY, format).await?;
+        if self.objects.raise_format(IDENTITY, format).await? {
+            self.apply_amendments().await?;
+        }
         // Reading an identity renews its spare, which must not bring the earlier format back.
         self.identity_in(0).await?;
         if configuration > 0 {

@@ -42,7 +42,7 @@ pub struct StartingTables {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Root {
+pub(super) struct Root {
     identity: Identity,
     attempt: u64,
     locations: usize,
@@ -50,7 +50,7 @@ struct Root {
     #[serde(default)]
     loaded: Option<u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    had_lease: bool,
+    pub had_lease: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,16 +146,6 @@ impl CheckpointStore {
     /// Whether a backup's lease has ever bound the ledger.
     pub async fn has_had_lease(&self) -> Result<bool> {
         Ok(self.objects.read::<Root>(IDENTITY).await?.had_lease)
-    }
-
-    /// Records that beside the identity, so that no node can start without learning of it.
-    pub async fn note_lease(&self) -> Result<()> {
-        let root = self.objects.read::<Root>(IDENTITY).await?;
-        if !root.had_lease {
-            let root = Root { had_lease: true, ..root };
-            self.objects.put(IDENTITY, self.encode_identity(&root)).await?;
-        }
-        Ok(())
     }
 
     /// Makes the starting tables epoch 0 of a new ledger. Refuses if the checkpoint store holds one

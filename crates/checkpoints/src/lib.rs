@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
+//! leased.json, upgraded.json only after a lease or an upgrade: what a rewritten identity must keep
 //! creating.json  only until then: the claim on a location that was empty
 //! locations/     only if there are several: in each, its place among them
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
@@ -60,6 +61,7 @@
 extern crate ledgerline_planted;
 
 mod ages;
+mod amendments;
 mod answers;
 mod builds;
 mod cases;

@@ -219,7 +219,7 @@ pub async fn finish(config: &Config, store: &CheckpointStore) -> Result<Format> 
     if let Step::First(advice) = rollout.next_step(own) {
         bail!("the upgrade cannot be finished yet, and nothing was changed. {advice}");
     }
-    store.raise_format(rollout.configuration, own.newest).await?;
+    store.finish_upgrade(rollout.configuration, own.newest).await?;
     let deadline = Instant::now() + NOTICE_PATIENCE;
     loop {
         let mut late = Rollout::survey(config, store).await?.processes;

@@ -201,6 +201,36 @@ fn an_earlier_format_is_raised_for_good_and_nothing_else_changes() {
 }
 
 #[test]
+fn a_first_lease_survives_a_raise_of_the_format_at_the_same_time() {
+    for seed in 0..5 {
+        let ledger = Ledger::in_folder(1, seed);
+        rewrite_in_format(&ledger.folder().join("ledger.json"), 2);
+        let [follower, node] = [(); 2].map(|()| open_folder(ledger.folder()));
+        let raise = node.raise_format(0, node.format());
+        wait(futures::future::try_join(raise, follower.note_lease())).unwrap();
+        assert!(wait(node.has_had_lease()).unwrap());
+        assert_eq!(wait(node.recorded_format()).unwrap(), node.format());
+    }
+}
+
+#[test]
+fn whoever_overwrites_the_identity_from_an_old_read_puts_back_what_the_other_wrote() {
+    let ledger = Ledger::in_folder(1, 9);
+    let (store, file) = (&ledger.checkpoint_store, ledger.folder().join("ledger.json"));
+    let (format, without_lease) = (store.format(), fs::read(&file).unwrap());
+    wait(store.note_lease()).unwrap();
+    let with_both = fs::read(&file).unwrap();
+
+    fs::write(&file, without_lease).unwrap();
+    wait(store.finish_upgrade(0, format)).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), with_both);
+
+    rewrite_in_format(&file, 2);
+    wait(store.note_lease()).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), with_both);
+}
+
+#[test]
 fn the_next_checkpoint_makes_lost_manifests_again_as_they_were() {
     let mut ledger = Ledger::in_folder(2, 1);
     let steps: [fn(&mut Ledger); 2] =

@@ -17,7 +17,7 @@ Tickets then need not be in the log either. Each replica answers the copies that
 inquiry of some 50 bytes. Sending the events again on that timer would have doubled the traffic whenever the ledger is slow.
 
 **Large requests** are cut into pieces over several epochs. Ordering each whole is simpler, but 50,000 lines would then override every bound on an
-epoch's size. The index holds each key's pieces, so whichever replica next gets a copy goes on from the right line. Only the first request of a batch is cut.
+epoch's size. The index holds each key's pieces, so whichever replica next gets a copy goes on from the right line. Only each flow's first request in a batch is cut.
 
 **Answers** are the results that checkpoints keep for `<stream>.posted` anyway. The index has only their numbers, in 48 bytes a key, with a small hash table
 for each slot so that no resize of a table stalls an epoch. Each part of a checkpoint adds the keys that are new, and the manifest counts them, so a restore

@@ -148,12 +148,13 @@ impl Pending {
     }
 
     /// Cuts a piece of an uncut request, of which the log holds `logged_lines`. Returns
-    /// whether the batch may take more. Only a batch's first request is split, so that most requests
-    /// are one piece; its last event may overfill the room.
+    /// whether the batch may take more. Only a flow's first request in a batch is split, so that most
+    /// requests are one piece; its last event may overfill the room.
     pub fn cut(
         &mut self,
         (number, logged_lines): (u64, u16),
         lane: LaneId,
+        is_first_of_flow: bool,
         room: &mut Room,
         taken: &mut Vec<(Piece, Chunk)>,
     ) -> bool {
@@ -181,7 +182,8 @@ impl Pending {
         let rest = queued.records.slice(start..);
         let mut size = (request.lines - first_line, rest.len());
         let fits = usize::from(size.0) <= room.events && size.1 + Piece::BYTES <= room.bytes;
-        if !fits && !taken.is_empty() {
+        let may_split = taken.is_empty() || is_first_of_flow && room.events > 0 && room.bytes > 0;
+        if !fits && !may_split {
             return false;
         } else if !fits {
             let most_lines = usize::from(size.0).min(room.events.max(1)) as u16;

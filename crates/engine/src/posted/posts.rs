@@ -3,7 +3,7 @@
 //! Tickets never enter the order log. Each replica answers the copies that it has been sent, and a
 //! gateway that hears nothing asks again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
@@ -230,7 +230,7 @@ impl Posts {
         head: &Head,
         context: &mut Context,
     ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
-        let mut taken = Vec::new();
+        let (mut taken, mut served) = (Vec::new(), BTreeSet::new());
         while self.are_due(head, context)
             && let Some((request, number)) = self.pending.next_uncut(|flow| shares.may_take(flow))
         {
@@ -240,7 +240,8 @@ impl Posts {
                     self.dismiss(id_of(&request), Some(PostOutcome::Expired), head, context);
                 }
                 Ok(known) => {
-                    let is_heavy = shares.is_heavy(Flow::of_post(&request));
+                    let flow = Flow::of_post(&request);
+                    let is_heavy = shares.is_heavy(flow);
                     let most_events =
                         if is_heavy { shares.spare.max(LEAST_PIECE) } else { usize::MAX };
                     let given = room.events.min(most_events);
@@ -248,9 +249,11 @@ impl Posts {
                     let goes_on = self.pending.cut(
                         (number, known.lines()),
                         head.state.lane,
+                        !served.contains(&flow),
                         &mut left,
                         &mut taken,
                     );
+                    served.extend((taken.len() > before).then_some(flow));
                     *room = Room { events: room.events - (given - left.events), ..left };
                     shares.note_taken(taken[before..].iter().map(|(_, chunk)| chunk.count).sum());
                     match goes_on {

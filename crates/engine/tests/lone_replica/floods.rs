@@ -1,9 +1,9 @@
-//! How long a light producer waits beside a flood, on a ledger that does a fixed amount of work a second.
+//! How a light client and a flood fare beside each other.
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::Ticket;
 use ledgerline_protocol::topics::{Produced, ProducerId, Stamp, Verdict};
+use ledgerline_protocol::{Post, Request, RequestKey, Ticket};
 
 use super::*;
 
@@ -98,4 +98,49 @@ fn a_light_producer_waits_under_100_ms_beside_a_flood_in_its_partition_or_in_ano
         let (longest, percent) = beside_a_flood(partition);
         assert!(longest < 100 * MS && percent >= 90, "{longest:?} and {percent}% in {partition}");
     }
+}
+
+#[test]
+fn a_large_post_goes_on_though_every_batch_has_another_clients_single_post() {
+    const LARGE_LINES: u16 = 20_000;
+    let mut bench = Bench::new(1, &[], |setup| {
+        (setup.settings.publishes, setup.settings.batch_events) = (false, 1_000);
+    });
+    bench.order(0, Boundary::None, &[]);
+    let post = |number, lines: u16| {
+        let request = Request {
+            ticket: Ticket { number, ..Ticket::FIRST },
+            key: RequestKey([number; 2]),
+            is_keyed: false,
+            fingerprint: 0,
+            stream: StreamId(0),
+            lines,
+            sent_ms: None,
+            after: Epoch(0),
+        };
+        let post = Post::new(request, std::iter::repeat_n(&b"{}"[..], lines.into()));
+        Input::Post { post, is_new: true }
+    };
+    let (mut large_lines, mut singles) = (0, 0);
+    bench.replica.handle(post(0, LARGE_LINES), bench.now);
+    for number in 1..=200 {
+        bench.now += 10 * MS;
+        bench.give(post(number, 1));
+        for record in std::mem::take(&mut bench.appended) {
+            let batch = Batch::decode(1, &record).unwrap().unwrap();
+            assert!(batch.events() <= 1_000);
+            for piece in &batch.posted.pieces {
+                if piece.key == RequestKey([0; 2]) {
+                    assert_eq!(piece.first_line, large_lines);
+                    large_lines += piece.count;
+                } else {
+                    singles += 1;
+                }
+            }
+            let input = bench.log(LaneId(0), record);
+            bench.replica.handle(input, bench.now);
+        }
+    }
+    assert_eq!(large_lines, LARGE_LINES);
+    assert!(singles >= 195, "{singles}");
 }

@@ -442,3 +442,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lagging node hung up on batches that it had taken](a-lagging-node-hung-up-on-its-batches.md)
 - [After a change of the SQL, a retry was refused, and the opposite payment passed for one](sql-retry-after-a-change.md)
 - [An export did not load, a second bound was ignored, and a byte-order mark was refused](sql-exports-bounds-and-marks.md)
+- [`upgrade finish` and a backup's first lease could undo each other](upgrade-overwrites-the-lease.md)
+- [Small posts held a large one to their own rate](small-posts-throttle-large-ones.md)
+- [A start that failed could skip forgetting a rejected event's rows](failed-start-passes-the-fence.md)

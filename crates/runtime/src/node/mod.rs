@@ -21,7 +21,7 @@ mod warm_up;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -79,6 +79,8 @@ pub struct Node {
     agrees_with: parking_lot::Mutex<Option<(ledgerline_protocol::Build, u32)>>,
     /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
     has_asked_for_rebuild: AtomicBool,
+    /// The quarantine's fence when rows from before it were last forgotten. A start may fail between the two.
+    cleared_fence: AtomicUsize,
     /// Whether a replica has just ended that had caught up.
     had_caught_up: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
@@ -118,6 +120,7 @@ impl Node {
             last_start: None.into(),
             agrees_with: None.into(),
             has_asked_for_rebuild: AtomicBool::new(false),
+            cleared_fence: AtomicUsize::new(0),
             had_caught_up: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
             switch: Switch::default(),

@@ -120,7 +120,6 @@ impl Node {
         };
         let place = (&identity.layout, id.shard);
         let restore = checkpoint::restore_with_keys(&role.state_store, store, configuration, place);
-        let cases_before = self.gateway.quarantine.fence();
         let (has_right_widths, restored, links) = match occasion.is_switch() {
             true => {
                 // A new version is tried on every shard's keys.
@@ -141,9 +140,13 @@ impl Node {
             }
         };
         // A replica that was not fenced in time may have run an event that has been rejected since.
-        if self.gateway.quarantine.fence() != cases_before {
+        let fence = self.gateway.quarantine.fence();
+        if fence != self.cleared_fence.load(Relaxed) {
             let tables = role.state_store.clone();
-            if spawn_blocking(move || tables.writer().forget_rows_after(Epoch(0))).await?? {
+            let forget = spawn_blocking(move || tables.writer().forget_rows_after(Epoch(0)));
+            let has_forgotten_any = forget.await??;
+            self.cleared_fence.store(fence, Relaxed);
+            if has_forgotten_any {
                 return Ok(None);
             }
         }

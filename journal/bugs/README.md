@@ -445,3 +445,5 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`upgrade finish` and a backup's first lease could undo each other](upgrade-overwrites-the-lease.md)
 - [Small posts held a large one to their own rate](small-posts-throttle-large-ones.md)
 - [A start that failed could skip forgetting a rejected event's rows](failed-start-passes-the-fence.md)
+- [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
+- [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)

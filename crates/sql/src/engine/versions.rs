@@ -3,7 +3,7 @@
 use std::fmt::{self, Debug, Write};
 
 use crate::diagnostic::{Compiled, mistake, refuse};
-use crate::{Arena, Program, TableSchema};
+use crate::{Arena, Column, Program, Stream, TableSchema, run};
 
 use super::stored::filler;
 
@@ -51,12 +51,80 @@ pub(super) fn check_follows(later: &Program, earlier: &Program) -> Compiled<()> 
                 mistake!(Incompatible, "keep the partitions and once_per_id of the stream {name}");
             return Err(changed.at(later.lines.streams[found]));
         }
+        let checked = check_retries(kept, stream).and_then(|()| check_timers(kept, stream));
+        checked.map_err(|mistake| mistake.at(later.lines.streams[found]))?;
     }
     Ok(())
 }
 
 fn removed(kind: &str, name: &str) -> crate::Diagnostic {
     mistake!(Incompatible, "keep the {kind} {name}, as a version cannot remove or rename one").at(1)
+}
+
+/// Where a later stream has this input, if it has kept its default.
+fn position_of_kept(later: &Stream, input: &Column) -> Option<usize> {
+    let is_kept = |kept: &Column| kept.name == input.name && is_same(&kept.default, &input.default);
+    later.inputs.iter().position(is_kept)
+}
+
+/// An id's digest leaves out the arguments that equal their defaults. An input that was dropped could
+/// return with another default, as only the previous version is known.
+fn check_retries(later: &Stream, earlier: &Stream) -> Compiled<()> {
+    let changed = earlier.inputs.iter().find(|input| position_of_kept(later, input).is_none());
+    if let Some(input) = changed.filter(|_| earlier.once_per_id.is_some()) {
+        refuse!(
+            Incompatible,
+            "keep the input {} of {}, and neither add, change nor remove its DEFAULT, as once_per_id compares retries by it",
+            input.name,
+            earlier.name
+        );
+    }
+    Ok(())
+}
+
+/// The earlier version sets timers until the switch, so it is not enough to try those that are pending.
+fn check_timers(later: &Stream, earlier: &Stream) -> Compiled<()> {
+    if !earlier.has_timers {
+        return Ok(());
+    }
+    let name = &earlier.name;
+    // An `ASSERT` refers to an input by its parameter's number.
+    let mut has_moved = false;
+    for (input, &parameter) in earlier.inputs.iter().zip(&earlier.input_parameters) {
+        let kept = position_of_kept(later, input);
+        let Some(kept) = kept.filter(|&kept| is_same(&later.inputs[kept].ty, &input.ty)) else {
+            refuse!(
+                Incompatible,
+                "keep the input {} of {name} with its type and DEFAULT, as timers may hold it",
+                input.name
+            );
+        };
+        has_moved |= later.input_parameters[kept] != parameter;
+    }
+    let arena = Arena::default();
+    for input in &later.inputs {
+        let default = input.default.as_ref();
+        if earlier.inputs.iter().all(|other| other.name != input.name)
+            && default.is_none_or(|default| run::evaluate(default, &mut [], &arena).is_err())
+        {
+            refuse!(
+                Incompatible,
+                "give the new input {} of {name} a valid DEFAULT, as its timers lack it",
+                input.name
+            );
+        }
+    }
+    for assertion in &later.assertions {
+        let mut known = earlier.assertions.iter();
+        if has_moved || !known.any(|known| is_same(&known.condition, &assertion.condition)) {
+            refuse!(
+                Incompatible,
+                "use IF and RAISE in place of the ASSERT of {name} that says \"{}\", as timers might break it",
+                assertion.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_table(later: &TableSchema, earlier: &TableSchema) -> Compiled<()> {

@@ -1,6 +1,7 @@
 //! What a later version may change.
 
-use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
+use ledgerline_api::{Application, Harness};
 use ledgerline_sql::{application, next_version, stored_version};
 
 const FIRST: &str = "CREATE DOMAIN small AS integer CHECK (VALUE < 10);
@@ -76,4 +77,82 @@ fn any_other_change_is_incompatible() {
     }
     let wider = FIRST.replace("PRIMARY KEY", &appended("x text[], y small NOT NULL DEFAULT 3"));
     assert_eq!(next_version(&first, &format!("-- moved\n{wider}")).unwrap().version(), 2);
+}
+
+/// An application whose stream `p` has these parameters, and begins with these statements.
+fn with_stream(once_per_id: &str, (parameters, statements): (&str, &str)) -> String {
+    format!(
+        "CREATE DOMAIN given AS text CHECK (VALUE IS NOT NULL);
+         CREATE PROCEDURE p({parameters}) LANGUAGE plpgsql AS $$ BEGIN {statements} NULL; END $$;
+         CALL ledgerline.stream('p', once_per_id => {once_per_id});"
+    )
+}
+
+#[test]
+fn a_version_must_read_every_timer_that_the_last_could_set() {
+    let text = |(parameters, statements): (&str, &str)| {
+        let statements = format!("{statements} CALL ledgerline.cancel_timer('p', 'any');");
+        with_stream("NULL", (parameters, &statements))
+    };
+    let (parameters, assertion) = ("_a bigint, _b bigint, _c bigint DEFAULT 1", "ASSERT _a > 0;");
+    let first = application("test", &text((parameters, assertion))).unwrap();
+    let event = (None, &br#"{"a":3000000000,"b":0}"#[..]);
+    let fault = |version: &Application| version.fault_in_declaring(StreamId(0), event);
+    assert_eq!(fault(&first), None);
+    for change in [
+        ("_a bigint, _b bigint, _new text, _c bigint DEFAULT 1", ""),
+        ("_a bigint, _b bigint, _c bigint DEFAULT 1, _new given DEFAULT NULL", ""),
+        ("_a integer, _b bigint, _c bigint DEFAULT 1", ""),
+        ("_a bigint, _b bigint, _c bigint", ""),
+        (parameters, "ASSERT _a > 0; ASSERT _b > 0;"),
+        (parameters, "ASSERT _a < 0;"),
+        ("_b bigint, _a bigint, _c bigint DEFAULT 1", "ASSERT _b > 0;"),
+    ] {
+        let Ok(alone) = application("test", &text(change)) else { panic!("{change:?}") };
+        assert!(fault(&alone).is_some(), "{change:?}");
+        let refused = next_version(&first, &text(change)).err().map(|it| it.to_string());
+        let is_clear =
+            |said: &String| said.starts_with("3: incompatible") && said.contains("timers");
+        assert!(refused.as_ref().is_some_and(is_clear), "{change:?}: {refused:?}");
+    }
+    for change in [
+        ("_a bigint, _b bigint, _c bigint DEFAULT 1, _new text DEFAULT NULL", assertion),
+        ("_b bigint, _a bigint, OUT _d text, _c bigint DEFAULT 1", ""),
+        (parameters, "ASSERT _a > 0, 'reworded'; _c := 2;"),
+    ] {
+        assert_eq!(fault(&next_version(&first, &text(change)).unwrap()), None, "{change:?}");
+    }
+    // Once a version has ceased to set timers, `deploy` sees all that are left.
+    let second = next_version(&first, &with_stream("NULL", (parameters, ""))).unwrap();
+    assert!(next_version(&second, &with_stream("NULL", ("_other text", ""))).is_ok());
+}
+
+#[test]
+fn a_stream_that_remembers_ids_keeps_its_inputs_and_their_defaults() {
+    let text = |window, rest: &str| with_stream(window, (&format!("_id text{rest}"), ""));
+    let (none, zero, five) =
+        (", _fee bigint", ", _fee bigint DEFAULT 0", ", _fee bigint DEFAULT 5");
+    let follows = |window, earlier, later| {
+        let earlier = application("test", &text(window, earlier)).unwrap();
+        next_version(&earlier, &text(window, later)).map(drop).map_err(|it| it.to_string())
+    };
+
+    // What such a change would do.
+    let harness = |rest| Harness::new(application("test", &text("'1 hour'", rest)).unwrap());
+    let (mut first, mut changed) = (harness(zero), harness(five));
+    first.send("p", r#"{"id":"a","fee":0}"#);
+    changed.load_csv("p_outcomes", &first.to_csv("p_outcomes")).unwrap();
+    assert_eq!(changed.send("p", r#"{"id":"a","fee":0}"#)["status"], "applied");
+    assert_eq!(changed.send("p", r#"{"id":"a","fee":0,"try":2}"#)["reason"], "id_reused");
+    assert_eq!(changed.send("p", r#"{"id":"a","fee":5}"#)["status"], "applied");
+
+    for (earlier, later) in [(zero, five), (none, zero), (zero, none), (zero, ""), (none, "")] {
+        let refused = follows("'1 hour'", earlier, later);
+        let expected = "3: incompatible: keep the input fee of p";
+        assert!(refused.as_ref().is_err_and(|said| said.starts_with(expected)), "{refused:?}");
+        assert_eq!(follows("NULL", earlier, later), Ok(()));
+    }
+    for (earlier, later) in [("", five), (none, ", _fee numeric"), (zero, zero)] {
+        assert_eq!(follows("'1 hour'", earlier, later), Ok(()));
+    }
 }

@@ -6,9 +6,10 @@ them, but version 1 sets one before the switch. The replicas find it and exit, a
 **The cause.** That last comparison expects a build that reads the timer to be started. A SQL ledger stores its text, so there is none.
 
 **The fix.** If the running version uses a stream's timers, the next must keep that stream's inputs with their types and defaults,
-give new inputs a default, and add no `ASSERT`. Tables had such rules already.
+give new inputs a default, and add no `ASSERT`. Tables had such rules already. A new body could still take a timer's event over a
+limit, so a SQL ledger's nodes no longer make that last comparison.
 
-**What it costs.** Some harmless changes are refused, such as a wider type or a weaker `ASSERT`. The rules cover parsing, but not
-[the limits](../../docs/reference/known-issues.md#smaller-issues) on an event's keys and size.
+**What it costs.** Some harmless changes are refused, such as a wider type or a weaker `ASSERT`. A timer that is set during the
+switch, and then passes a limit, is rejected when it fires.
 
-**Test.** `a_version_must_read_every_timer_that_the_last_could_set`.
+**Test.** `a_version_must_read_every_timer_that_the_last_could_set`. No test sets a timer during a real switch.

@@ -20,6 +20,10 @@ pub(super) async fn check(
     slots: Range<u16>,
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
+    // No other build could mend a stored text. Its compiler has refused whatever would misread a row.
+    if later.sql().is_some() {
+        return Ok(());
+    }
     let Configuration { number, rows_compared, .. } = identity.configuration;
     let checked = match number {
         0 => None,
@@ -34,10 +38,7 @@ pub(super) async fn check(
     let previous = previous.filter(|previous| previous.configuration.version < later.version());
     let Some(previous) = previous else { return Ok(()) };
     let version = previous.configuration.version;
-    let earlier = match later.sql() {
-        Some(_) => Some(previous.version_in(later)?),
-        None => later.versions().find(|held| held.version() == version),
-    };
+    let earlier = later.versions().find(|held| held.version() == version);
     if earlier.is_none() && rows_compared.is_none() {
         return Ok(());
     }

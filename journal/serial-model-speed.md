@@ -20,3 +20,38 @@ put a sixth of all time in the kernel, clearing fresh pages for vectors that dou
 rows in loops of independent lookups saves a fifth. Both stay. The peak was 5.6 GiB after 20M events.
 
 Ids are kept as 128-bit digests, so a snapshot that lacks an entry is reported by its count, not by the missing id.
+
+## Gathering rows on all cores
+
+**The problem.** `verify` took 190 s for 108M events on 40M wallets, while the ledger ran 4,300,000 a second. Reading and
+parsing were on many threads already. In a profile, half of the serial thread was the warming, at 100 ns a row.
+
+Measured on 4 cores of an EPYC VM that was full of tests (load average about 300), with 10M wallets and 6M events of
+native topics. Old and new alternated, three times each, and the figures are threads' CPU time.
+
+| | the serial thread, µs an event | all threads |
+| --- | --- | --- |
+| warming 256 events' rows by reading them | 0.95, 1.00, 1.00 | 3.5 to 4.0 |
+| prefetch instructions instead, 16 events ahead (one run) | 1.03 | 4.4 |
+| **all cores copy 16,384 events' rows into small tables, and put them back afterwards** | 0.31, 0.32, 0.34 | 3.9 to 4.1 |
+
+**The wrong guess** was that the reads waited for each other. Prefetching gained nothing, so we take the limit to be
+one core's address translations. The rules are unchanged, and still run on one thread in the serial order. A row that was
+not gathered is found where it was. Each window waits for its slowest worker, so on those overloaded cores the replay took
+11 to 13 s, where it had taken 9.5 to 10. The gain needs idle cores.
+
+The starting tables now fill on all cores, in 256 pieces with a lock each: 2.2 to 2.5 s, from 3.0 to 4.9. The peak of
+memory is the same.
+
+## A cheaper `bench`
+
+On the same machine, at 500,000 events/s, `bench` took 1.19 to 1.21 µs an event outside the kernel, and now takes 0.84 to
+0.98. Drawing fell from 0.38 to 0.18. A seed gives the same bytes as before, on every load.
+
+- A bound accepts nearly every Zipf candidate with one power instead of three, and ids are spelled and read a word at a
+  time. Together those gained under a tenth.
+- The time that the profile showed in Zipf was mostly that of earlier stores, into 64 lots that were in no cache.
+  Prefetching each lot's next place gained another tenth.
+- One buffer for all of a producer's batches, and prefetching the lots that it takes, gained a few percent.
+
+LZ4 is now three tenths. It is the product's own compressor, and was left alone.

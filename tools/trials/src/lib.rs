@@ -8,6 +8,7 @@ pub mod chaos;
 pub mod load;
 pub mod model;
 pub mod odd;
+mod prefetch;
 mod stream;
 pub mod verify;
 

@@ -25,7 +25,11 @@ use super::{Part, stock};
 use crate::Stream;
 use crate::load::Draft;
 use crate::model::{Answer, EventId};
+use crate::prefetch::prefetch;
 use crate::verify::{SIGNATURE_HEADER, Sieve};
+
+/// Room for any event of the standard load.
+const USUAL_EVENT_BYTES: usize = 256;
 
 /// A cluster's topics.
 #[derive(Clone, Debug)]
@@ -250,9 +254,11 @@ impl Books {
     /// Gives `send` the JSON of a route's oldest events that are due.
     pub fn take(&self, route: usize, at_most: usize, mut send: impl FnMut(&[u8])) {
         let lots = self.traffic.routes[route].take(at_most);
-        let (mut sent, mut json) = (self.sent[route].lock(), Vec::new());
+        // Another core wrote them.
+        lots.iter().flatten().for_each(|event| prefetch(event, 2));
+        let (mut sent, mut json) = (self.sent[route].lock(), Vec::with_capacity(USUAL_EVENT_BYTES));
         for event in lots.iter().flatten() {
-            let id = EventId::parse(&event.draft.id()).expect("a UUID is a valid id");
+            let id = EventId::of_valid(&event.draft.id());
             sent.unacknowledged.push_back(event.due);
             sent.unanswered.push_back((id, event.due));
         }

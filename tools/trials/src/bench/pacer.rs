@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use super::meter::Meter;
 use super::{Part, Plan, kafka};
 use crate::load::{Draft, Generator};
+use crate::prefetch::prefetch;
 
 /// There are at most as many routes as Tallyway has partitions.
 pub(super) const ROUTES: usize = 64;
@@ -199,7 +200,10 @@ impl Traffic {
                 let time_ms = self.start_ms + 1000 * second + u64::from(due.subsec_millis());
                 let draft = drawer.generator.next(time_ms);
                 if part == Part::WHOLE || part.owns(kafka::route(&draft)) {
-                    drawer.drawn[(self.router)(&draft)].push(Scheduled { draft, due });
+                    let lot = &mut drawer.drawn[(self.router)(&draft)];
+                    lot.push(Scheduled { draft, due });
+                    // The processor cannot follow so many lots by itself.
+                    lot.spare_capacity_mut().first().inspect(|&next| prefetch(next, 3));
                 }
             }
         }

@@ -47,7 +47,6 @@ struct Outlet {
     route: usize,
     connection: usize,
     partition: TopicPartition,
-    writer: BatchWriter,
     sequence: ProducerSequence,
     /// The batches that no broker has acknowledged yet, oldest first, each with its number of records.
     unacknowledged: VecDeque<(Bytes, usize)>,
@@ -73,6 +72,8 @@ pub(super) struct Producer {
     compression: Compression,
     most_in_flight: usize,
     outlets: Vec<Outlet>,
+    /// It is empty between batches. The outlets share it, so that it stays in the CPU's cache.
+    writer: BatchWriter,
     /// Each line's connection, and its number of requests in flight.
     lines: BTreeMap<Line, (Option<Connection>, usize)>,
 }
@@ -89,7 +90,6 @@ impl Producer {
             route,
             connection,
             partition,
-            writer: BatchWriter::default(),
             sequence: ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 0 },
             unacknowledged: VecDeque::new(),
             acknowledged: 0,
@@ -104,6 +104,7 @@ impl Producer {
             compression,
             most_in_flight: if is_ledger { MOST_IN_FLIGHT } else { 1 },
             outlets: routes.map(outlet).collect(),
+            writer: BatchWriter::default(),
             lines: BTreeMap::new(),
         }
     }
@@ -159,7 +160,8 @@ impl Producer {
                 batch: self.outlets[outlet].next,
                 is_acknowledged: false,
             });
-            batches.push(self.outlets[outlet].take_next(line, feed, self.compression));
+            let outlet = &mut self.outlets[outlet];
+            batches.push(outlet.take_next(line, feed, &mut self.writer, self.compression));
         }
         let (connection, in_flight) = self.lines.entry(line).or_default();
         let open = connection.take().filter(|it| !it.is_broken());
@@ -199,13 +201,13 @@ impl Outlet {
         &mut self,
         line: Line,
         feed: &dyn Feed,
+        writer: &mut BatchWriter,
         compression: Compression,
     ) -> (TopicPartition, Bytes) {
         if !self.must_repeat() {
-            feed.write(self.route, &mut self.writer);
-            let count = self.writer.count();
-            self.unacknowledged
-                .push_back((self.writer.finish(Some(self.sequence), compression), count));
+            feed.write(self.route, writer);
+            let count = writer.count();
+            self.unacknowledged.push_back((writer.finish(Some(self.sequence), compression), count));
             let sequence = &mut self.sequence.base_sequence;
             *sequence = sequence.wrapping_add(count as i32) & i32::MAX;
         }

@@ -92,6 +92,7 @@ impl Accounts {
     }
 
     /// The id of wallet or merchant number `number`. Ids are spread over all 53 bits, and distinct.
+    #[inline]
     pub fn id(number: u64) -> u64 {
         const MASK: u64 = (1 << 53) - 1;
         // Each step can be undone, so no two numbers share an id.
@@ -101,6 +102,7 @@ impl Accounts {
     }
 
     /// The currency of wallet or merchant number `number`.
+    #[inline]
     pub fn currency(number: u64) -> &'static str {
         CURRENCIES[(number % CURRENCY_COUNT) as usize]
     }

@@ -42,10 +42,11 @@ impl AgedEntry {
     }
 
     /// The number of the aged entry that would have this id, however many there are.
+    #[inline]
     pub fn number_of(id: &[u8]) -> Option<u64> {
         let id: &[u8; 36] = id.try_into().ok()?;
-        let digit = |byte: &u8| u64::from((byte & 15) + 9 * (byte >> 6)) & 15;
-        let number = unscramble(id[24..].iter().fold(0, |bits, byte| bits << 4 | digit(byte)));
+        let digits = |from: usize| unhex(*id[from..].first_chunk().expect("it is within the id"));
+        let number = unscramble((digits(20) << 32 | digits(28)) & NUMBER_MASK);
         (number < MAX_AGED_ENTRIES && Self::id(number) == *id).then_some(number)
     }
 }
@@ -79,6 +80,17 @@ impl Accounts {
     }
 }
 
+/// The value of eight hexadecimal digits. Any other byte counts as some digit.
+#[inline]
+fn unhex(text: [u8; 8]) -> u64 {
+    const ONES: u64 = u64::from_ne_bytes([1; 8]);
+    let word = u64::from_be_bytes(text);
+    let digits = ((word & (15 * ONES)) + 9 * (word >> 6 & ONES)) & (15 * ONES);
+    let digits = (digits | digits >> 4) & 0x00FF_00FF_00FF_00FF;
+    let digits = (digits | digits >> 8) & 0x0000_FFFF_0000_FFFF;
+    (digits | digits >> 16) & 0xFFFF_FFFF
+}
+
 #[inline]
 fn id_bits(number: u64) -> u128 {
     let last = (mix(number | 2 << NUMBER_BITS) << NUMBER_BITS | scramble(number)).swap_bytes();
@@ -99,6 +111,7 @@ fn scramble(number: u64) -> u64 {
     stir(stir(number + 1))
 }
 
+#[inline]
 fn unscramble(bits: u64) -> u64 {
     let undo = |bits: u64| fold(bits).wrapping_mul(INVERSE_FACTOR) & NUMBER_MASK;
     undo(undo(bits)).wrapping_sub(1)

@@ -33,6 +33,7 @@ pub struct Side {
 
 impl Draft {
     /// The event's id: a version 4 UUID.
+    #[inline]
     pub fn id(&self) -> [u8; 36] {
         uuid(self.id)
     }
@@ -91,11 +92,13 @@ impl Draft {
     }
 }
 
+#[inline(always)]
 pub(super) fn push_text(out: &mut Vec<u8>, prefix: &str, text: &str) {
     out.extend_from_slice(prefix.as_bytes());
     out.extend_from_slice(text.as_bytes());
 }
 
+#[inline(always)]
 pub(super) fn push_number(out: &mut Vec<u8>, prefix: &str, number: u64) {
     push_text(out, prefix, itoa::Buffer::new().format(number));
 }
@@ -105,8 +108,37 @@ pub(super) fn uuid_bytes(random: u128) -> [u8; 16] {
     uuid::Builder::from_random_bytes(random.to_le_bytes()).into_uuid().into_bytes()
 }
 
+/// The UUID's text.
+#[inline(always)]
 pub(super) fn uuid(random: u128) -> [u8; 36] {
-    let mut text = [0; 36];
-    uuid::Uuid::from_bytes(uuid_bytes(random)).hyphenated().encode_lower(&mut text);
+    let number = u128::from_be_bytes(uuid_bytes(random));
+    let (first, second) = (hex((number >> 96) as u32), hex((number >> 64) as u32));
+    let (third, last) = (hex((number >> 32) as u32), hex(number as u32));
+    let mut text = [b'-'; 36];
+    text[..8].copy_from_slice(&first);
+    text[9..13].copy_from_slice(&second[..4]);
+    text[14..18].copy_from_slice(&second[4..]);
+    text[19..23].copy_from_slice(&third[..4]);
+    text[24..28].copy_from_slice(&third[4..]);
+    text[28..].copy_from_slice(&last);
     text
+}
+
+/// Spreads the digits over the bytes of a word, and spells them all at once.
+#[inline]
+fn hex(number: u32) -> [u8; 8] {
+    const ONES: u64 = u64::from_ne_bytes([1; 8]);
+    let digits = (u64::from(number) | u64::from(number) << 16) & 0x0000_FFFF_0000_FFFF;
+    let digits = (digits | digits << 8) & 0x00FF_00FF_00FF_00FF;
+    let digits = (digits | digits << 4) & (15 * ONES);
+    let letters = ((digits + 6 * ONES) >> 4) & ONES;
+    (digits + u64::from(b'0') * ONES + letters * u64::from(b'a' - b'0' - 10)).to_be_bytes()
+}
+
+#[test]
+fn a_uuid_is_spelled_as_the_library_spells_it() {
+    for random in (0..10_000u64).map(|it| xxhash_rust::xxh3::xxh3_128(&it.to_le_bytes())) {
+        let expected = uuid::Uuid::from_bytes(uuid_bytes(random)).hyphenated().to_string();
+        assert_eq!(uuid(random), expected.as_bytes());
+    }
 }

@@ -9,11 +9,11 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::accounts::CURRENCY_COUNT;
 use super::draft::Side;
+use super::zipf::Zipf;
 use super::{Accounts, Draft, Load};
 use crate::Stream;
 
@@ -36,10 +36,12 @@ pub struct Generator {
     load: Load,
     seed: u64,
     random: Xoshiro256PlusPlus,
-    wallet_ranks: Zipf<f64>,
-    merchant_ranks: Zipf<f64>,
+    wallet_ranks: Zipf,
+    merchant_ranks: Zipf,
     /// Rank `r` is account number `r + shift`, wrapped around, so the shift picks the busy ones.
     shift: u64,
+    /// The stretch of time that the shift is for.
+    period: Option<u64>,
     latest: VecDeque<Draft>,
     refundable: VecDeque<Draft>,
     /// How many ordered ids were made. `None` if ids are random.
@@ -55,9 +57,10 @@ impl Generator {
             load,
             seed,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            wallet_ranks: Zipf::new(accounts.rich_wallets() as f64, load.wallet_skew)?,
-            merchant_ranks: Zipf::new((accounts.merchants() - 1) as f64, load.merchant_skew)?,
+            wallet_ranks: Zipf::new(accounts.rich_wallets(), load.wallet_skew),
+            merchant_ranks: Zipf::new(accounts.merchants() - 1, load.merchant_skew),
             shift: 0,
+            period: None,
             latest: VecDeque::new(),
             refundable: VecDeque::new(),
             ordered_ids: None,
@@ -83,7 +86,9 @@ impl Generator {
             return self.latest[self.random.random_range(0..self.latest.len())];
         }
         let period = self.load.move_every_ms.map_or(0, |every_ms| time_ms / every_ms);
-        self.shift = xxh3_64_with_seed(&period.to_le_bytes(), self.seed) >> 8;
+        if self.period.replace(period) != Some(period) {
+            self.shift = xxh3_64_with_seed(&period.to_le_bytes(), self.seed) >> 8;
+        }
 
         let mut event = self.sound_event(time_ms);
         if self.chance(SPOILED_SHARE) {
@@ -99,6 +104,7 @@ impl Generator {
         event
     }
 
+    #[inline]
     fn sound_event(&mut self, time_ms: u64) -> Draft {
         let kind: f64 = self.random.random();
         if kind < self.load.refund_share {
@@ -110,6 +116,7 @@ impl Generator {
         }
     }
 
+    #[inline]
     fn transfer(&mut self, time_ms: u64) -> Draft {
         let payer = self.wallet();
         let mut payee = self.wallet_facing(payer);
@@ -119,9 +126,10 @@ impl Generator {
         self.draft(Stream::Transfers, time_ms, payer, payee)
     }
 
+    #[inline(always)]
     fn payment(&mut self, time_ms: u64) -> Draft {
         let hot = self.chance(self.load.hot_merchant_share);
-        let rank = if hot { 0 } else { self.random.sample(self.merchant_ranks) as u64 };
+        let rank = if hot { 0 } else { self.merchant_ranks.rank(&mut self.random) };
         let merchant = (rank + self.shift) % self.accounts.merchants();
         let wallet = self.wallet_facing(merchant);
         self.draft(Stream::Payments, time_ms, wallet, merchant)
@@ -169,6 +177,7 @@ impl Generator {
         }
     }
 
+    #[inline(always)]
     fn draft(&mut self, stream: Stream, time_ms: u64, payer: u64, payee: u64) -> Draft {
         // Small amounts are the most common, and the mean is about 500.
         let ceiling = 64 << self.random.random_range(0..7);
@@ -198,7 +207,7 @@ impl Generator {
         if self.chance(POOR_SHARE) {
             return rich + self.random.random_range(0..self.accounts.poor_wallets());
         }
-        (self.random.sample(self.wallet_ranks) as u64 - 1 + self.shift) % rich
+        (self.wallet_ranks.rank(&mut self.random) - 1 + self.shift) % rich
     }
 
     /// A wallet to deal with this account: in its currency, except in the FX share of events.
@@ -238,6 +247,7 @@ impl Generator {
         (point * f64::from(event.stream.partitions())) as u32
     }
 
+    #[inline]
     fn chance(&mut self, share: f64) -> bool {
         self.random.random::<f64>() < share
     }

@@ -16,6 +16,7 @@ mod accounts;
 mod aged;
 mod draft;
 mod generator;
+mod zipf;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};

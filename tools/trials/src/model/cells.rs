@@ -2,7 +2,13 @@
 //! that its hash names, so one touch of memory brings it into the CPU's cache. The model's speed is
 //! that of those touches, and the usual tables need two, of which the second waits for the first.
 
+use crate::prefetch::prefetch;
+
 const LEAST_BITS: u32 = 4;
+/// A large table is cut into pieces, which grow by themselves and which threads can share out.
+pub(super) const PIECES: usize = 256;
+/// A thread takes at least so many pieces at a time.
+pub(super) const PIECES_A_TASK: usize = 8;
 
 /// Something that is kept in [`Cells`].
 pub(super) trait Hashed: Copy {
@@ -20,15 +26,21 @@ pub(super) struct Cells<T> {
 
 impl<T: Hashed> Default for Cells<T> {
     fn default() -> Self {
-        Cells { cells: vec![None; 1 << LEAST_BITS], bits: LEAST_BITS, count: 0 }
+        Cells::with_room(0)
     }
 }
 
 impl<T: Hashed> Cells<T> {
-    /// Reads the cell at which a search for this hash begins. What it returns means nothing.
+    /// So many can be added before half of the cells are taken.
+    pub fn with_room(count: usize) -> Self {
+        let bits = (2 * count).next_power_of_two().ilog2().max(LEAST_BITS);
+        Cells { cells: vec![None; 1 << bits], bits, count: 0 }
+    }
+
+    /// Asks for the cell at which a search for this hash begins, and for the next one.
     #[inline]
-    pub fn touch(&self, hash: u64) -> bool {
-        self.cells[self.home_of(hash)].is_some()
+    pub fn warm(&self, hash: u64) {
+        prefetch(&self.cells[self.home_of(hash)], 2);
     }
 
     #[inline]
@@ -45,11 +57,24 @@ impl<T: Hashed> Cells<T> {
     /// Adds one that is not there yet.
     #[inline]
     pub fn add(&mut self, new: T) {
-        self.count += 1;
-        if self.count > self.cells.len() / 4 * 3 {
+        self.count_in(1);
+        self.put(new);
+    }
+
+    /// Adds all of another table's, of which none is there yet.
+    pub fn add_all(&mut self, others: &Cells<T>) {
+        // They come in the order of their hashes, and would pile up in a table that has yet to grow.
+        self.count_in(others.count);
+        others.iter().for_each(|new| self.warm(new.hash()));
+        others.iter().for_each(|&new| self.put(new));
+    }
+
+    #[inline]
+    fn count_in(&mut self, more: usize) {
+        self.count += more;
+        while self.count > self.cells.len() / 4 * 3 {
             self.grow();
         }
-        self.put(new);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
@@ -83,68 +108,4 @@ impl<T: Hashed> Cells<T> {
         }
         place
     }
-}
-
-impl<Row: Copy> Hashed for (u64, Row) {
-    #[inline]
-    fn hash(&self) -> u64 {
-        hash_of(self.0)
-    }
-}
-
-#[inline]
-fn hash_of(id: u64) -> u64 {
-    (id ^ id >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15)
-}
-
-/// Rows by their accounts' ids.
-pub(super) struct ById<Row>(Cells<(u64, Row)>);
-
-impl<Row: Copy> Default for ById<Row> {
-    fn default() -> Self {
-        ById(Cells::default())
-    }
-}
-
-impl<Row: Copy> ById<Row> {
-    /// As [`Cells::touch`].
-    #[inline]
-    pub fn touch(&self, id: u64) -> bool {
-        self.0.touch(hash_of(id))
-    }
-
-    #[inline]
-    pub fn get(&self, id: u64) -> Option<Row> {
-        self.0.find(hash_of(id), |(other, _)| *other == id).map(|(_, row)| *row)
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, id: u64) -> Option<&mut Row> {
-        self.0.find_mut(hash_of(id), |(other, _)| *other == id).map(|(_, row)| row)
-    }
-
-    /// Adds a row, and returns false if the id already has one.
-    pub fn add(&mut self, id: u64, row: Row) -> bool {
-        let is_new = self.get(id).is_none();
-        if is_new {
-            self.0.add((id, row));
-        }
-        is_new
-    }
-
-    pub fn ids(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|(id, _)| *id)
-    }
-
-    pub fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.0.iter().map(|(_, row)| row)
-    }
-}
-
-#[test]
-fn a_table_holds_each_row_once_however_it_grows() {
-    let (mut table, ids) = (ById::default(), (0..10_000).map(|number| number * number));
-    assert!(ids.clone().all(|id| table.add(id, id + 1)) && !table.add(49, 0));
-    assert!(ids.clone().all(|id| table.get(id) == Some(id + 1)) && table.get(2).is_none());
-    assert_eq!(table.ids().sum::<u64>(), ids.sum::<u64>());
 }

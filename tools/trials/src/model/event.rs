@@ -17,9 +17,15 @@ pub struct EventId(pub(super) [u64; 2]);
 impl EventId {
     /// The id with this text, if the text is a valid id.
     pub fn parse(text: &[u8]) -> Option<EventId> {
-        if let Some(number) = AgedEntry::number_of(text) {
-            return Some(EventId::aged(number));
+        // Most ids are UUIDs, and the same steps take far less time if the length is a constant.
+        match <&[u8; 36]>::try_from(text) {
+            Ok(uuid) => EventId::is_valid(uuid).then(|| EventId::of_valid(uuid)),
+            Err(_) => EventId::is_valid(text).then(|| EventId::of_valid(text)),
         }
+    }
+
+    #[inline(always)]
+    fn is_valid(text: &[u8]) -> bool {
         // No short circuits: on random ids a branch per character is mostly mispredicted.
         let allowed = |byte: u8| {
             ((byte | 0x20).wrapping_sub(b'a') < 26)
@@ -30,10 +36,17 @@ impl EventId {
                 | (byte == b'-')
         };
         let valid = text.iter().fold(true, |valid, &byte| valid & allowed(byte));
-        (valid && (1..=64).contains(&text.len())).then(|| {
-            let digest = xxhash_rust::xxh3::xxh3_128(text);
-            EventId([digest as u64, (digest >> 64) as u64])
-        })
+        valid && (1..=64).contains(&text.len())
+    }
+
+    /// The id with a text that is known to be valid.
+    #[inline(always)]
+    pub(crate) fn of_valid(text: &[u8]) -> EventId {
+        if let Some(number) = AgedEntry::number_of(text) {
+            return EventId::aged(number);
+        }
+        let digest = xxhash_rust::xxh3::xxh3_128(text);
+        EventId([digest as u64, (digest >> 64) as u64])
     }
 
     pub(super) fn aged(number: u64) -> EventId {

@@ -4,15 +4,20 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::hash::{BuildHasher, Hash};
 use std::path::Path;
-use std::str::{FromStr, Split};
+use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
+use rayon::iter::ParallelIterator;
 
+use super::by_id::ById;
 use super::{Account, Currency, Entry, EventId, FxPosition, Limit, Lines, Model, Reason};
 use crate::Stream;
 use crate::load::{Accounts, RECIPE_FILE};
+
+/// So many rows are asked for together before they are compared.
+const WARMED_ROWS: usize = 128;
 
 /// For each currency, the sum of wallet balances, merchant balances and the FX position.
 pub type Totals = BTreeMap<Currency, i128>;
@@ -44,41 +49,41 @@ impl Model {
             model.entries.aged = Some(aged);
         }
         let Model { wallets, merchants, limits, fx_positions, entries } = &mut model;
-        // One thread at a time can add to a table, so the two large ones are filled side by side.
-        let (accounts, others) = rayon::join(
-            || {
-                WALLETS.load(tables, |id, row| wallets.add(id, row))?;
-                FX_POSITIONS.load(tables, |id, row| fx_positions.insert(id, row).is_none())?;
-                MERCHANTS.load(tables, |id, row| merchants.add(id, row))
-            },
-            || {
-                LIMITS.load(tables, |id, row| limits.add(id, row))?;
-                ENTRIES.load(tables, |id, row| entries.add(id, row))
-            },
-        );
-        accounts.and(others).map(|()| model)
+        WALLETS.load(tables, wallets.filler())?;
+        FX_POSITIONS.load(tables, in_turn(|id, row| fx_positions.insert(id, row).is_none()))?;
+        MERCHANTS.load(tables, merchants.filler())?;
+        LIMITS.load(tables, limits.filler())?;
+        ENTRIES.load(tables, in_turn(|id, row| entries.add(id, row)))?;
+        Ok(model)
     }
 
     /// Compares every row of some tables with the model's. Fails only if they cannot be read.
     pub fn compare(&self, tables: &(impl Lines + ?Sized)) -> Result<Comparison> {
         let mut found = Comparison::default();
-        WALLETS.compare(tables, self.wallets.ids(), |id| self.wallet(id), &mut found)?;
-        let merchants = self.merchants.ids();
-        MERCHANTS.compare(tables, merchants, |id| self.merchant(id), &mut found)?;
-        LIMITS.compare(tables, self.limits.ids(), |id| self.limit(id), &mut found)?;
+        WALLETS.compare_by_id(tables, &self.wallets, &mut found)?;
+        MERCHANTS.compare_by_id(tables, &self.merchants, &mut found)?;
+        LIMITS.compare_by_id(tables, &self.limits, &mut found)?;
         let currencies = self.fx_positions.keys().copied();
-        FX_POSITIONS.compare(tables, currencies, |id| self.fx_position(id), &mut found)?;
-        ENTRIES.compare(tables, self.entries.ids(), |id| self.entry(id), &mut found)?;
+        FX_POSITIONS.compare(tables, currencies, |_| {}, |id| self.fx_position(id), &mut found)?;
+        let warm = |rows: &[(&str, EventId, Entry)]| {
+            rows.iter().for_each(|(_, id, _)| self.entries.warm_index(id));
+            rows.iter().for_each(|(_, id, _)| self.entries.warm_row(id));
+        };
+        ENTRIES.compare(tables, self.entries.ids(), warm, |id| self.entry(id), &mut found)?;
         Ok(found)
     }
 
     /// The money in the model.
     pub fn totals(&self) -> Totals {
         let accounts = self.wallets.rows().chain(self.merchants.rows());
-        let balances = accounts.map(|account| (account.currency, account.balance));
+        let sums = accounts.fold(Totals::new, |mut sums, account| {
+            add_money(&mut sums, [(account.currency, account.balance)]);
+            sums
+        });
         let positions = self.fx_positions.iter().map(|(currency, row)| (*currency, row.position));
         let mut totals = Totals::new();
-        add_money(&mut totals, balances.chain(positions));
+        add_money(&mut totals, sums.collect::<Vec<_>>().into_iter().flatten());
+        add_money(&mut totals, positions);
         totals
     }
 }
@@ -98,16 +103,37 @@ fn add_money<N: Into<i128>>(totals: &mut Totals, money: impl IntoIterator<Item =
     }
 }
 
-/// The cells of one line, from left to right.
-struct Cells<'a>(Split<'a, [char; 1]>);
+/// Adds blocks of rows one at a time, with a function that says whether a key was new.
+fn in_turn<Key: Copy, Row: Copy>(
+    add: impl FnMut(Key, Row) -> bool + Send,
+) -> impl Fn(&[(&str, Key, Row)]) -> Option<usize> + Sync {
+    let add = Mutex::new(add);
+    move |rows| {
+        let mut add = add.lock();
+        rows.iter().position(|&(_, key, row)| !add(key, row))
+    }
+}
 
-impl Cells<'_> {
-    fn number<N: FromStr>(&mut self) -> Option<N> {
-        self.0.next()?.parse().ok()
+/// The cells of one line that have not been taken yet.
+struct Cells<'a>(Option<&'a str>);
+
+impl<'a> Cells<'a> {
+    #[inline]
+    fn next(&mut self) -> Option<&'a str> {
+        let rest = self.0.take()?;
+        let Some(end) = rest.bytes().position(|byte| byte == b',') else { return Some(rest) };
+        self.0 = Some(&rest[end + 1..]);
+        Some(&rest[..end])
     }
 
+    #[inline]
+    fn number<N: FromStr>(&mut self) -> Option<N> {
+        self.next()?.parse().ok()
+    }
+
+    #[inline]
     fn text(&mut self) -> Option<&[u8]> {
-        self.0.next().map(str::as_bytes)
+        self.next().map(str::as_bytes)
     }
 }
 
@@ -182,6 +208,11 @@ struct KeySet {
 }
 
 impl KeySet {
+    fn join(&mut self, other: KeySet) {
+        self.count += other.count;
+        self.hash_sum = self.hash_sum.wrapping_add(other.hash_sum);
+    }
+
     fn add(&mut self, hasher: &DefaultHashBuilder, keys: impl Iterator<Item: Hash>) {
         for key in keys {
             self.count += 1;
@@ -190,20 +221,28 @@ impl KeySet {
     }
 }
 
+impl<Row: Copy + Debug + PartialEq + Send + Sync> Table<u64, Row> {
+    fn compare_by_id(
+        &self,
+        tables: &(impl Lines + ?Sized),
+        model: &ById<Row>,
+        comparison: &mut Comparison,
+    ) -> Result<()> {
+        let warm = |rows: &[(&str, u64, Row)]| rows.iter().for_each(|(_, id, _)| model.warm(*id));
+        self.compare(tables, model.ids(), warm, |id| model.get(id), comparison)
+    }
+}
+
 impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
-    /// Gives every row to `add`, which says whether its key was new.
+    /// Gives every block of rows to `add`, which returns the place of a key that was not new.
     fn load(
         &self,
         tables: &(impl Lines + ?Sized),
-        add: impl FnMut(Key, Row) -> bool + Send,
+        add: impl Fn(&[(&str, Key, Row)]) -> Option<usize> + Sync,
     ) -> Result<()> {
-        let add = Mutex::new(add);
-        self.scan(tables, |rows| {
-            let mut add = add.lock();
-            for (line, key, row) in rows {
-                ensure!(add(*key, *row), "the key of `{line}` appears twice");
-            }
-            Ok(())
+        self.scan(tables, |rows| match add(rows) {
+            Some(place) => bail!("the key of `{}` appears twice", rows[place].0),
+            None => Ok(()),
         })
     }
 
@@ -225,20 +264,24 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
         &self,
         tables: &(impl Lines + ?Sized),
         model_keys: impl Iterator<Item = Key> + Send,
+        warm: impl Fn(&[(&str, Key, Row)]) + Sync,
         model_row: impl Fn(Key) -> Option<Row> + Sync,
         comparison: &mut Comparison,
     ) -> Result<()> {
         let hasher = DefaultHashBuilder::default();
         let seen = Mutex::new((KeySet::default(), None, &mut comparison.totals));
         let check = |rows: &[(&str, Key, Row)]| {
-            let wrong = rows.iter().find_map(|&(line, key, row)| match model_row(key) {
+            let mut warmed = rows.chunks(WARMED_ROWS).inspect(|some| warm(some)).flatten();
+            let wrong = warmed.find_map(|&(line, key, row)| match model_row(key) {
                 Some(expected) if expected == row => None,
                 Some(expected) => Some(format!("has `{line}`, but the serial run {expected:?}")),
                 None => Some(format!("has `{line}`, but the serial run has no such key")),
             });
             let money = self.money_in(rows);
+            let mut these = KeySet::default();
+            these.add(&hasher, rows.iter().map(|(_, key, _)| key));
             let (keys, first_wrong, totals) = &mut *seen.lock();
-            keys.add(&hasher, rows.iter().map(|(_, key, _)| key));
+            keys.join(these);
             add_money(totals, money);
             *first_wrong = first_wrong.take().or(wrong);
             Ok(())
@@ -272,7 +315,7 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
     }
 
     fn parse_line<'a>(&self, line: &'a str) -> Result<(&'a str, Key, Row)> {
-        let mut cells = Cells(line.split([',']));
+        let mut cells = Cells(Some(line));
         let parsed = (self.parse)(&mut cells).filter(|_| cells.text().is_none());
         let (key, row) = parsed.ok_or_else(|| anyhow!("{line:?} is not `{}`", self.header))?;
         Ok((line, key, row))

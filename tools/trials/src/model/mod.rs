@@ -1,7 +1,7 @@
 //! Tallyway's contract as a program: one event at a time, on tables in memory.
 //!
 //! Parsing needs no table, so callers with many events run [`Event::parse`] on many threads and
-//! [`Model::apply`] on one.
+//! [`Model::apply`] on one, after [`Model::gather`].
 //!
 //! ```
 //! use ledgerline_trials::Stream;
@@ -14,6 +14,7 @@
 //! ```
 
 mod answer;
+mod by_id;
 mod cells;
 mod entries;
 mod event;
@@ -22,12 +23,10 @@ mod json;
 mod lines;
 mod rows;
 
-use std::hint::black_box;
-
 use hashbrown::HashMap;
 
 pub use self::answer::{Answer, Outcome, Reason, SerialPosition};
-use self::cells::ById;
+use self::by_id::ById;
 use self::entries::Entries;
 pub use self::event::{Currency, Event, EventId, Money};
 pub use self::files::{Comparison, Totals, totals_in};
@@ -122,18 +121,46 @@ impl Model {
         }
     }
 
-    /// Brings the rows of the next few hundred events into the CPU's cache. Lookups that do not
-    /// depend on each other wait for memory together, where [`apply`](Self::apply) waits for each.
-    pub fn warm<'a>(&self, events: impl Iterator<Item = &'a Event> + Clone) {
-        let touch = |event: &Event| {
-            let payers = if event.payment.is_some() { &self.merchants } else { &self.wallets };
-            let payees =
-                if event.stream == Stream::Payments { &self.merchants } else { &self.wallets };
-            let accounts = payers.touch(event.payer) ^ payees.touch(event.payee);
-            accounts ^ self.limits.touch(event.payer) ^ self.entries.touch(&event.id)
-        };
-        black_box(events.clone().fold(false, |all, event| all ^ touch(event)));
-        black_box(events.filter_map(|event| self.entry(event.payment?)).count());
+    /// Has all cores gather the rows of the next few thousand events, so that one thread applies
+    /// them sooner. It changes no row and no outcome, whichever events follow.
+    pub fn gather<'a>(&mut self, events: impl Iterator<Item = &'a Event>) {
+        let Model { wallets, merchants, limits, entries, .. } = self;
+        for event in events {
+            let (wallet, other) = match event.stream {
+                Stream::Refunds => (event.payee, event.payer),
+                Stream::Transfers | Stream::Payments => (event.payer, event.payee),
+            };
+            wallets.want(wallet);
+            limits.want(wallet);
+            match event.stream {
+                Stream::Transfers => wallets.want(other),
+                Stream::Payments | Stream::Refunds => merchants.want(other),
+            }
+            entries.want(&event.id);
+        }
+        rayon::join(
+            || rayon::join(|| wallets.gather(), || merchants.gather()),
+            || rayon::join(|| limits.gather(), || entries.gather()),
+        );
+    }
+
+    /// Asks for an event's gathered rows to be brought into the CPU's cache, some events before it is
+    /// [applied](Self::apply). It does not wait for them, and changes nothing.
+    #[inline]
+    pub fn warm(&self, event: &Event) {
+        let payers = if event.stream == Stream::Refunds { &self.merchants } else { &self.wallets };
+        let payees = if event.stream == Stream::Payments { &self.merchants } else { &self.wallets };
+        payers.warm_gathered(event.payer);
+        payees.warm_gathered(event.payee);
+        self.limits.warm_gathered(event.payer);
+        self.entries.warm_gathered(&event.id);
+        event.payment.inspect(|id| self.entries.warm_index(id));
+    }
+
+    /// Asks for the payment that a refund names, some events after [`warm`](Self::warm).
+    #[inline]
+    pub fn warm_payment(&self, event: &Event) {
+        event.payment.inspect(|id| self.entries.warm_row(id));
     }
 
     /// A row of `wallets`.

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use super::{Entry, EventId, Reason};
 use crate::Stream;
+use crate::prefetch::prefetch;
 
 const PAGE_ROWS: usize = 1 << 16;
 const ROW_BYTES: usize = 64;
@@ -49,6 +50,14 @@ impl Rows {
         self.count - 1
     }
 
+    /// Asks for a row to be brought into the CPU's cache, if it is in memory.
+    #[inline]
+    pub fn warm(&self, number: usize) {
+        if let Some(place) = number.checked_sub(self.in_file) {
+            prefetch(&self.pages[place / PAGE_ROWS][place % PAGE_ROWS], 2);
+        }
+    }
+
     pub fn get(&self, number: usize) -> Row {
         match number.checked_sub(self.in_file) {
             Some(place) => self.pages[place / PAGE_ROWS][place % PAGE_ROWS],
@@ -77,8 +86,9 @@ impl Rows {
 
     fn write(&mut self, first: usize, rows: &[Row]) {
         let file = self.file.get_or_insert_with(|| tempfile::tempfile().expect(NO_ROOM));
-        let bytes = Vec::from_iter(rows.iter().flat_map(encode).flat_map(u64::to_le_bytes));
-        file.write_all_at(&bytes, (first * ROW_BYTES) as u64).expect(NO_ROOM);
+        let bytes = Vec::from_iter(rows.iter().map(|row| encode(row).map(u64::to_le_bytes)));
+        file.write_all_at(bytes.as_flattened().as_flattened(), (first * ROW_BYTES) as u64)
+            .expect(NO_ROOM);
     }
 
     fn read(&self, first: usize, count: usize) -> Vec<Row> {

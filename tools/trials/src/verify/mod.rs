@@ -2,8 +2,8 @@
 //!
 //! A [`History`] is one partition's inputs and results, from Kafka or from a recording. Each is read,
 //! paired and parsed on its own thread. One thread merges them by epoch and position, runs the
-//! serial model, and stops at each snapshot's epoch to compare the tables. Apart from the model's
-//! tables, memory does not grow with the length of the run.
+//! serial model, and stops at each snapshot's epoch to compare the tables. All cores fetch its rows
+//! for it. Apart from the model's tables, memory does not grow with the length of the run.
 
 mod history;
 pub mod kafka;
@@ -26,8 +26,10 @@ use self::merge::Merge;
 pub use self::sieve::{SIGNATURE_HEADER, Sieve};
 use crate::model::{Lines, Model, Outcome, Reason, SerialPosition, Totals};
 
-/// So many steps are warmed together. Their rows fit in the CPU's cache.
-const WINDOW_STEPS: usize = 256;
+/// The rows of so many steps are gathered together.
+const WINDOW_STEPS: usize = 1 << 14;
+/// A step's rows are asked for this many steps before it runs.
+const STEPS_AHEAD: usize = 16;
 
 /// A statement of the contract, or one of the ledger's guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,8 +159,11 @@ impl SerialRun {
             let mut merge = Merge::start(histories, threads)?;
             let mut window = Vec::with_capacity(WINDOW_STEPS);
             while merge.refill(&mut window, WINDOW_STEPS)? {
-                self.model.warm(window.iter().filter_map(|(_, step)| step.event.as_ref().ok()));
-                for (history, step) in &window {
+                let event = |index: usize| window.get(index)?.1.event.as_ref().ok();
+                self.model.gather((0..window.len()).filter_map(event));
+                for (index, (history, step)) in window.iter().enumerate() {
+                    event(index + STEPS_AHEAD).inspect(|it| self.model.warm(it));
+                    event(index + STEPS_AHEAD / 2).inspect(|it| self.model.warm_payment(it));
                     let epoch = step.answer.place.epoch;
                     while let Some(snapshot) = snapshots.pop_if(|next| next.epoch < epoch) {
                         self.compare(&snapshot)?;

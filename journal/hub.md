@@ -106,7 +106,7 @@ found little more. The hub takes 5,100 lines and the rows 4,100.
 
 | what went with it | what is lost |
 | --- | --- |
-| relays, which only plans and loans used | The busiest node's messages in an epoch grew with the square root of the shards. Now they grow with the shards, and the simulation's test says only that. |
+| relays, which only plans and loans used | The busiest node's messages in an epoch grew with the square root of the shards. Now they grow with the shards, to 2,550 on 512 nodes. The simulation's test caps them there. |
 | the threads that shared a step of the engine's thread | A table now moves into or out of memory on one thread. |
 | `Planning`, a batch's rules for plans | Nothing. An old batch's receipt is compared without its large reads, which the planner may have deferred otherwise. |
 | `events_per_executor`, `relay_above_shards` | They are still accepted, and stored layouts that have them still load. |

@@ -772,3 +772,62 @@ A third model read two changes to the cluster simulator, each made after seeds h
 | --- | --- |
 | The wrong clock is corrected if one of only two log servers has it, before the first result. Seeds 18 of `--native --small-limits`, and 27 and 33 of `--change-lanes`, had stalled. | A node without a count waits there by design. The first form also struck later, and with more servers. It was narrowed as the reader asked. |
 | `--slow-clocks` begins after the first result. Seeds 10 and 35 had dated results early. | A new ledger must believe its clocks. The first form went by a counter that only one mode keeps, and so never began. It now goes by the results. |
+
+## A review of 9b37729c to 2df7597c, in which the planner was deleted
+
+A model that wrote none of the changes made this review from the diffs. It compiled and ran nothing, so it did not see the planted bugs caught.
+
+**No check of lost, doubled or wrong results was loosened, and no limit on a wait.** Two tests were fitted to a system that now does less: the messages of an epoch,
+and the rollback. Two more lost strictness with the planner's code: the bounds on payloads, and `chaos` with large epochs.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `the_busiest_nodes_messages_per_epoch_...` | Four times the nodes may cost 4 times the messages, where it was 2.2. | **Weaker.** It accepts a real regression, which the changelog states. The old comment named four times as the cost without relays. Only relaying the hub's payloads, with 2.2 again, restores it. Until then, cap the count at 512 nodes, and list it as a known issue. |
+| `a_hotfix_is_rolled_back_under_load` | Ten reads come before each event, so that a shadow outside the hub meets one and exits. | **Weaker.** The workload changed to avoid a real loss: such a shadow never compares a hot row's events. The guide now says that it "may exit", but a rollback in which it stays has no test. Add one without the reads, which goes on with node 2 still a shadow and keeps the final assertions. The other two users of `add_until_refused` deploy to the hub. |
+| simulator: `Bounded` | The arms for the planner's payloads went, and the hub's are as they were. | **Weaker.** Returns and all outcomes were bounded. `Supply`, `EarlyReturn`, `LateReturn` and `OwnOutcomes` are not. `Loan` and `HubOutcomes` allow a small row for every key of the whole run, where a loan was allowed one for each row that it named. The README still says that returns are checked. No fault is known, but one would not show. Bound those four, count each epoch's own keys, and plant an oversized return. |
+| the two tests of `chaos` in which `every_epoch_is_treated_as_large` | `lent_epochs=1` replaces `events_per_executor=1`. | **Weaker.** At 1,000 events/s an epoch hardly ever has a second chunk or parts, and with one lent epoch the hub carries no row over. Those were the point, and now only the simulators force them. No fault is known. Let `chaos` set tiny `chunk_events` and `rows_per_job`, and add a run with the usual window. `tools/fuzz/run.sh` lost the same knob. |
+| planted: `rows-leave-before-the-last-event` | Planted anew in the hub, and marked rare. | **Weaker:** `--sample` leaves it out. Give it a scenario or a test that always catches it. |
+| `a_row_that_the_hub_keeps_expires_...`, `events_that_are_parsed_ahead_...` | They compare the same receipts, but no longer assert that rows were carried over, or count the loads. | **Slightly weaker:** they would pass if the short path were never taken. Assert that it was. |
+| `only_a_replay_of_an_older_batch_shows_impossible_rows_...` | The older batch now runs with two replicas. | As strict for new batches, on both kinds of node. **Slightly weaker** for a lone node's replay of an older batch: assert what that sees. |
+| `hub.rs`: the sweeps of 600 and 720 seeds, and of flaws | Deleted, as all of `simulation.rs` now runs on the hub. | More seeds, and higher thresholds. **Slightly weaker** in two mixes: reconfigurations with resends and outputs, and verdicts with indexes on several nodes. Add them to the sweeps of outputs and of indexes. |
+| `hub.rs`: failover | Each of the 24 seeds loses a replica of the hub. Sweeps for a whole lost hub, slow jobs and restored marks are new. | Stricter. The limit is still 250 ms, and 150 other seeds lose any replica. |
+| coverage counters | `rows forwarded`, `rows forwarded ahead` and `rounds beside other executors` went. Those of executors and of unplanned epochs were renamed. | As strict, with the same thresholds: the first gave way to epochs with events in lanes and on the hub, and an epoch with scopes has no parts. The independent check's two counters were only printed. |
+| simulator: threads, and the sum of writes | Seeds draw `rows_per_job`, `chunk_events` and the window. A part's rows are checked through the real `Delta`. | As strict. Overwritten values are no longer compared, nor are they on real nodes. |
+| planted bugs | 29 were in deleted code. | As strict by their descriptions, but for the one above. The four without a counterpart had mechanisms that are gone. Two of private appends are new. |
+| poison: the tests with two hangs | 4,000 events replace 2,000, as a chunk has up to 2,048. | As strict: both hangs must be named and rejected, and every other row be there. The small node now runs a few jobs and not one executor, so it may not need the hung thread back. |
+| cluster simulator: the Kafka client | After a failed attempt it asks the next node, and not a random one. | Accepted: the old client could miss the only node that served. The 1.5 s and 30 s, and the checks of answers, are unchanged. Retries no longer meet a retired node. The change redraws the seeds, so a pass does not confirm that diagnosis. |
+| cluster simulator: waits | The lossy zone, the resize and the activation are no longer left out. | Stricter, at the same 500 ms. Only the new upgrade may take three times as long in all. |
+| order log: three tests of `failover.rs` | They take the term once the first choice leads, and before the fault. | As strict: any election after that still fails them. The wire's tests gained samples, and `traffic.rs` is new. |
+| tests that send `SIGSTOP` | They wait until a thread has stopped. | As strict: the fault is now in force when the test goes on. The wait gives up silently, and some tests still signal without it. |
+| checkpoints | The sum of each key's last row replaces the sum of writes. | Stricter: it covers the uploaded bytes, and a flipped bit has a test. The deleted test of the old sum went with it. The grid's bytes are now compared whole. |
+| filter | The ranges of files became exactly 28 and 8, and a long run was added. | Stricter. |
+| `a_folder_in_another_format_...` | A node's own tables are discarded, and not refused. | Allowed, and documented. They are never read, and another ledger's stay untouched. |
+| the other tests of `lone_replica`, and that of a batch's decoded events | Carried over to chunks and parts. | As strict, with the same bounds. |
+| tests of planning rules, bundles and the owners' threads; SQL `with_the_hub` | Deleted or renamed. | Removed code, or now the only case. |
+| `zone-trial.sh --proof` | Its steps moved to `machines/faults.sh`. It also slows the hub, and floods twice as hard. | Stricter, with the same limits. |
+| admission, configuration, messages, status, a resumed resize | They follow new types and settings. | As strict. |
+
+### What was restored
+
+The reader has not seen these changes.
+
+| test | change |
+| --- | --- |
+| `Bounded` | It bounds the rows in supplies, in answers to rounds, and in early and late returns. All allowances, also those of loans and outcomes, go by the epoch's own keys as its lanes count them, and never above the run's. `OwnOutcomes` is only ever a digest, so any payload of that name fails. In a trial with tiny slices, `the-hub-is-lent-every-row` broke the bound on supplies in 12 of 60 seeds. |
+| `events_that_are_parsed_ahead_...` | It counts the events that are parsed ahead. **There had been none, also before the planner went,** since the test's guard refused them all. |
+| `a_row_that_the_hub_keeps_expires_...` | Over 1,100 of 1,200 events must run on the hub, with no round, and under 800 with one lent epoch. |
+| `only_a_replay_of_an_older_batch_...` | A lone node's replay of an older batch must see no impossible row. |
+| the two mixes | Each has a sweep of its own, of 60 and 48 seeds, so the other sweeps keep their seeds. |
+| `rows-leave-before-the-last-event` | `parts_that_run_out_of_room_come_to_the_same_receipts` catches it, with no seed. |
+| the busiest node's messages | They are 664 on 128 nodes and 2,553 on 512, and capped there at 2,800. It is a known issue. |
+
+Running the sweeps also showed a fault: after a leap of the uptime, the window of heavy flows overflowed and the node panicked, in 9 of 200 seeds.
+The first guess was that the window grows without limit. It can, and is capped now, but the large factor was the time.
+
+### What stays weaker
+
+- Messages may still grow fourfold with four times the nodes.
+- **Neither bound on returns has been seen to fail.** A lane that ignored its room passed a minute of ordinary seeds, as the allowance is the run's largest transaction, for each chunk.
+  A sweep with slices of 30 and 100 bytes and slow jobs did not end within 150 s on a busy machine, and we did not find out why. So no such bug is planted.
+- Only rows are measured, and not the keys that come with them. In an answer to a round, each range's last row and first page do not count. Nor does anything that stays within a shard.
+- This work left the rollback with a shadow that stays, and `chaos` with tiny chunks and parts, as the review found them.

@@ -155,6 +155,17 @@ fn indexes_equal_a_search_of_all_rows_beside_every_other_feature() {
 }
 
 #[test]
+fn indexes_equal_a_search_of_all_rows_when_some_events_are_rejected_as_poison() {
+    let coverage = run_all((0..48).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.has_verdicts = true;
+        let scenario = scenario.with_indexes();
+        if seed % 3 == 0 { scenario.with_expiry().with_outputs() } else { scenario }
+    }));
+    assert!(coverage.0["poison"] >= 20 && coverage.0["not_unique"] >= 20);
+}
+
+#[test]
 fn entries_of_indexes_count_toward_an_events_keys_and_must_fit_at_each_look_up() {
     let coverage = run_all((0..20).map(Scenario::at_limits_of_indexes));
     for what in ["too_many_keys", "too_large"] {
@@ -313,6 +324,19 @@ fn emits_and_changes_are_those_of_the_serial_run_under_all_faults() {
 }
 
 #[test]
+fn a_repeated_id_emits_nothing_while_layouts_and_versions_change() {
+    let coverage = run_all((0..60).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.has_verdicts = seed % 5 == 0;
+        scenario.with_reconfigurations().with_resends().with_outputs()
+    }));
+    for what in ["layouts changed", "versions activated", "repeats", "records emitted"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 10, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn results_flow_with_one_replica_of_each_shard_whatever_it_has_slept_through() {
     let coverage = run_all((0..900).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_lone_survivors();
@@ -452,5 +476,6 @@ fn the_busiest_nodes_messages_per_epoch_grow_no_faster_than_the_node_count() {
     });
     let [small, large, more_groups] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
     assert!(large < 4.0 * small, "{small} messages on 128 nodes, and {large} on 512");
+    assert!(large < 2_800.0, "{large} messages on 512 nodes, where about 2,550 are known");
     assert!(more_groups < 1.5 * large, "{large} for 4 groups, and {more_groups} for 12");
 }

@@ -16,7 +16,7 @@ mod state_syncs;
 mod successors;
 mod timers;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,6 +78,8 @@ impl Event for Touch {
 struct Holding {
     held: Vec<(u64, u64)>,
     reached: RefCell<BTreeSet<(u64, u64)>>,
+    /// How many events it has let be parsed ahead of their turn.
+    parsed_ahead: Cell<usize>,
 }
 
 impl Guard for Holding {
@@ -88,6 +90,11 @@ impl Guard for Holding {
         }
         self.reached.borrow_mut().insert(event);
         if self.held.contains(&event) { Ruling::Hold } else { Ruling::Run }
+    }
+
+    fn enter_ahead(&self, _: &Call) -> bool {
+        self.parsed_ahead.update(|count| count + 1);
+        true
     }
 
     fn held_calls(&self) -> Vec<CallId> {

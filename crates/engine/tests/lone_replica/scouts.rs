@@ -85,6 +85,7 @@ fn only_a_replay_of_an_older_batch_shows_impossible_rows_to_a_handler_without_a_
     // A node with a sibling takes rounds, and a lone one looks rows up where they are.
     for reader in ["inspect", "forecast"] {
         assert_eq!(instalments_seen(reader, 1, false), [101, 102], "{reader}");
+        assert_eq!(instalments_seen(reader, 1, true), [101, 102], "{reader}");
         assert_eq!(instalments_seen(reader, 2, false), [101, 102], "{reader}");
         assert_eq!(instalments_seen(reader, 2, true), [0, 101, 102], "{reader}");
     }

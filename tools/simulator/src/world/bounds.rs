@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_protocol::codec::Reader;
-use ledgerline_protocol::{Epoch, Limits, Message, Payload, Read, Results, Step};
+use ledgerline_protocol::{Epoch, LaneId, Limits, Message, Payload, Read, Results, Step};
 
 use super::World;
+use super::payloads::{self, Declared, pieces_of};
 use crate::scopes::LETTERS;
 use crate::script;
 use crate::script::{Content, Key};
@@ -34,6 +34,9 @@ pub struct Sizes {
     /// The keys of all tries of reads, and of all events, each with one more for itself.
     read_keys: usize,
     event_keys: usize,
+    /// The most that each batch has declared, and the sum of that for each epoch.
+    batches: BTreeMap<(Epoch, LaneId), usize>,
+    epochs: BTreeMap<Epoch, Declared>,
     /// The most that all pages which were asked for can take.
     pub page_bytes: usize,
     /// No more than [`Sizes::transaction_bytes`], and much quicker.
@@ -89,6 +92,22 @@ impl Sizes {
         self.read_keys += keys + 1;
     }
 
+    fn note_keys(&mut self, batch: (Epoch, LaneId), Declared { keys, has_undeclared }: Declared) {
+        let (most, epoch) =
+            (self.batches.entry(batch).or_default(), self.epochs.entry(batch.0).or_default());
+        epoch.keys += keys.saturating_sub(*most);
+        epoch.has_undeclared |= has_undeclared;
+        *most = keys.max(*most);
+    }
+
+    /// The most keys that an epoch can have. Its lanes count them, unless they leave some to the hub.
+    fn keys_of(&self, epoch: Epoch) -> usize {
+        let Declared { keys, has_undeclared } =
+            self.epochs.get(&epoch).copied().unwrap_or_default();
+        let all = self.read_keys + self.event_keys;
+        if has_undeclared { all } else { keys.min(all) }
+    }
+
     /// A search looks one row beyond its page. It excuses nothing in any other epoch.
     pub fn note_searches(&mut self, epoch: Epoch, reads: &[Read]) {
         for scan in reads.iter().filter(|read| read.is_search).flat_map(|read| &read.scan) {
@@ -139,37 +158,56 @@ impl World<'_> {
         if !self.is_measured() {
             return Ok(());
         }
-        let Limits { slice_bytes, small_row_bytes, declared_bytes, .. } = self.scenario.limits;
-        let Sizes { read_keys, event_keys, .. } = self.sizes;
-        let keys = read_keys + event_keys;
+        let Limits { slice_bytes, small_row_bytes, declared_bytes, chunk_events, .. } =
+            self.scenario.limits;
+        let (epoch, body) = (name.epoch, body.open());
+        let sum = |bytes_of: fn(&[u8]) -> usize| pieces_of(&body).map(bytes_of).sum::<usize>();
+        let keys = self.sizes.keys_of(epoch);
+        let loan_bytes = slice_bytes * 5 / 4 + keys * small_row_bytes;
+        let room_bytes = slice_bytes.max(2 * keys * small_row_bytes);
+        let outcome_bytes = if self.scenario.resends.is_some() { RESULT_BYTES } else { 0 };
         let (bytes, limit_bytes, transactions) = match name.step {
             // A change has its key, and its row before and after.
             Step::Emit if self.scenario.has_outputs => (body.len(), slice_bytes + RESULT_BYTES, 3),
             Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
-            Step::Keys => (
-                pieces_of(&body.open()).skip(1).map(<[u8]>::len).sum(),
-                declared_bytes + (read_keys + 1) * ITEM_BYTES + self.history.next_id(),
-                0,
-            ),
-            Step::Loan => (
-                pieces_of(&body.open()).map(loaned_bytes).sum(),
-                slice_bytes * 5 / 4 + keys * small_row_bytes,
-                0,
-            ),
+            Step::Keys => {
+                self.sizes.note_keys((epoch, LaneId(name.from)), payloads::declared(&body));
+                (
+                    pieces_of(&body).skip(1).map(<[u8]>::len).sum(),
+                    declared_bytes
+                        + (self.sizes.read_keys + 1) * ITEM_BYTES
+                        + self.history.next_id(),
+                    0,
+                )
+            }
+            Step::Loan => (sum(payloads::mentioned_bytes), loan_bytes, 0),
+            // It also has rows that the lanes have changed in the window, if their owner has kept those.
+            Step::Supply if name.slice == 0 => {
+                let window = (1..self.scenario.lent_epochs).map(|ago| epoch.minus(ago.into()));
+                let kept =
+                    window.map(|it| slice_bytes / 4 + 4 * self.sizes.keys_of(it) * small_row_bytes);
+                (sum(payloads::supplied_bytes), loan_bytes + kept.sum::<usize>(), 0)
+            }
+            Step::Supply => (sum(payloads::answered_bytes), loan_bytes, 0),
+            // Each chunk may go over its share by one transaction, which may store its outcome in a row.
+            Step::EarlyReturn => {
+                let events = self.most_transactions[&(epoch, LaneId(name.from))];
+                let chunks = events.div_ceil(chunk_events).max(1);
+                let limit_bytes = slice_bytes + 2 * keys * small_row_bytes + chunks * outcome_bytes;
+                (sum(payloads::mentioned_bytes), limit_bytes, chunks)
+            }
+            Step::LateReturn => (sum(payloads::returned_bytes), room_bytes + outcome_bytes, 1),
             Step::HubOutcomes => (
-                pieces_of(&body.open()).nth(1).map_or(0, <[u8]>::len),
+                pieces_of(&body).nth(1).map_or(0, <[u8]>::len),
                 // Each outcome has a length before it.
-                2 * slice_bytes.max(2 * keys * small_row_bytes) + RESULT_BYTES,
+                2 * room_bytes + RESULT_BYTES,
                 if self.scenario.has_outputs { 3 } else { 1 },
             ),
-            // These hold events, or rows that the loans and the slices bound.
-            Step::Work
-            | Step::Supply
-            | Step::EarlyReturn
-            | Step::LateReturn
-            | Step::OwnOutcomes
-            | Step::Count => return Ok(()),
+            // These never leave their node. Its siblings get only their digest.
+            Step::OwnOutcomes => (body.len(), 0, 0),
+            // These hold events with rows that the loans bound, or a few numbers.
+            Step::Work | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(name.epoch, bytes, limit_bytes, transactions);
         check!(is_bounded, Bounded, "{name} has {bytes} bytes");
@@ -198,25 +236,4 @@ impl World<'_> {
         }
         Ok(())
     }
-}
-
-/// The pieces of a payload.
-fn pieces_of(body: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut reader = Reader(body);
-    std::iter::from_fn(move || reader.bytes().ok())
-}
-
-/// The size of the rows that one range lends to one chunk.
-fn loaned_bytes(piece: &[u8]) -> usize {
-    let (mut reader, mut bytes) = (Reader(piece), 0);
-    while let Ok(head) = reader.fixed_narrow() {
-        let row_bytes = match head as u8 {
-            // A long head goes on with the cell and the row's length.
-            u8::MAX => reader.fixed_narrow().and_then(|_| reader.fixed_narrow()),
-            short => Ok(short.into()),
-        };
-        let row = row_bytes.and_then(|bytes| reader.take(bytes as usize));
-        bytes += row.expect("a loan holds whole rows").len();
-    }
-    bytes
 }

@@ -22,6 +22,7 @@ mod native_topics;
 mod network;
 mod order_log;
 mod other_writers;
+mod payloads;
 mod posting;
 mod process;
 mod residence;

@@ -447,3 +447,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A start that failed could skip forgetting a rejected event's rows](failed-start-passes-the-fence.md)
 - [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
+- [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)

@@ -28,6 +28,7 @@ use crate::wire::text;
 use crate::{Cluster, Node, Topic};
 
 const NOBODY: BrokerId = BrokerId(-1);
+const NO_LEADER_EPOCH: i32 = -1;
 const GROUP_KEY: i8 = 0;
 /// librdkafka refuses an answer that takes over four times its size in memory, as one with many brokers
 /// of short names does. So this much is added for each broker, under a tag that every client skips.
@@ -119,11 +120,25 @@ fn host(asker: &Asker, node: &Node) -> StrBytes {
     if is_everywhere { text(asker.reached.to_string()) } else { text(&node.host) }
 }
 
-/// Other clients gain nothing from more ids. And librdkafka before 2.10, which is also when it began
-/// to ask in version 13, takes all ids at one address for one broker, and then never consumes.
+/// Whether it is librdkafka 2.10 or later, which is when it began to ask in version 13.
+fn is_recent_librdkafka(asker: &Asker) -> bool {
+    asker.software == Software::Librdkafka && asker.version >= 13
+}
+
+/// Other clients gain nothing from more ids. And an older librdkafka takes all ids at one address for
+/// one broker, and then never consumes.
 fn ids_per_node(asker: &Asker) -> u8 {
-    let gains = asker.software == Software::Librdkafka && asker.version >= 13;
+    let gains = is_recent_librdkafka(asker);
     if gains { asker.broker.settings.librdkafka_ids.clamp(1, ID_STRIDE) } else { 1 }
+}
+
+/// When a leader leaves the list of brokers, a recent librdkafka forgets its leader epoch, and checks
+/// its position with the next leader. If that one leaves too before it answers, the client can deadlock.
+/// In the first history there is nothing to check, so it is told of no epoch. Its fetches then name epoch 0,
+/// so a later history still fences them.
+fn leader_epoch(asker: &Asker, cluster: &Cluster) -> i32 {
+    let is_withheld = is_recent_librdkafka(asker) && cluster.history == 0;
+    if is_withheld { NO_LEADER_EPOCH } else { cluster.leader_epoch() }
 }
 
 fn stand_in(asker: &Asker, node: &Node) -> Option<BrokerId> {
@@ -151,7 +166,7 @@ fn describe(asker: &Asker, cluster: &Cluster, topic: &Topic) -> MetadataResponse
                 0
             })
             .with_leader_id(up.first().copied().unwrap_or(NOBODY))
-            .with_leader_epoch(cluster.leader_epoch())
+            .with_leader_epoch(leader_epoch(asker, cluster))
             .with_replica_nodes(replicas.iter().map(|(id, _)| *id).collect())
             .with_isr_nodes(up)
             .with_offline_replicas(those(false))

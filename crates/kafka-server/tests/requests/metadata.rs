@@ -153,3 +153,17 @@ fn librdkafka_sees_the_same_racks_while_a_replica_is_down() {
     let replicas = &topics[0].partitions[1].replica_nodes;
     assert!(replicas.iter().all(is_listed), "a replica has lost its rack");
 }
+
+#[test]
+fn librdkafka_is_given_no_leader_epoch_to_check_before_a_second_history() {
+    let rig = Rig::new();
+    let epoch_for = |(software, version)| {
+        let mut client = rig.connect(0);
+        client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
+        client.ask(version, &metadata(&[SOURCE])).topics[0].partitions[0].leader_epoch
+    };
+    let clients = [("librdkafka", 13), ("librdkafka", 12), ("apache-kafka-java", 13), ("kgo", 13)];
+    assert_eq!(clients.map(epoch_for), [-1, 0, 0, 0]);
+    rig.ledger.edit_cluster(|cluster| cluster.history = 3);
+    assert_eq!(clients.map(epoch_for), [3; 4]);
+}

@@ -130,3 +130,7 @@ The hosts stole 14 to 18% of the nodes' time, and about half of some nodes'.
 copies, and 5,000,000/s on 8 cores allows about 1. The others waited for payloads in four fifths of their longest waits. In overload, some partitions had no result for 9 s.
 
 At 600,000/s nothing has changed. There are 84 epochs a second, and the mesh, the log's client and the engine's thread take 22 µs an event. The last node lost half of its time to its host.
+
+## One machine, with the hub alone
+
+**The question.** What does one process finish when it is offered 5,000,000 events/s, and is its limit the cores, the hub's thread or the window? That needs 32 cores on which nothing else runs.

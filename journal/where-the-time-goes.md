@@ -134,3 +134,25 @@ At 600,000/s nothing has changed. There are 84 epochs a second, and the mesh, th
 ## One machine, with the hub alone
 
 **The question.** What does one process finish when it is offered 5,000,000 events/s, and is its limit the cores, the hub's thread or the window? That needs 32 cores on which nothing else runs.
+
+These runs took 6 s each, after 3 of warm-up, with 40 million wallets and native topics. **None was verified.** The binary was an incremental build with a prebuilt RocksDB, of about 742f2569.
+[A verified comparison](runs/the-hub-alone.md) came later. The limit is the prototype's 7,700,000/s.
+
+| setting | offered | finished | µs an event | of the load generator | stolen |
+| --- | --- | --- | --- | --- | --- |
+| the defaults | 5,000,000/s | 4,402,000; 4,160,000 | 4.6; 4.8 | 1.2; 1.3 | 2% |
+| `checkpoint_mib=256` | 5,000,000/s | 4,353,000 | 4.6 | 1.2 | 0% |
+| `epoch_events=32768` | 5,000,000/s | 3,513,000 | 4.9 | 1.6 | 12% |
+| `epochs_in_flight=8` | 5,000,000/s | 3,531,000 | 4.9 | 1.6 | 4% |
+| the defaults | 6,000,000/s | 3,809,000; 4,249,000 | 4.8; 4.6 | 1.8; 1.5 | 4%; 1% |
+| `lent_epochs=16` | 6,000,000/s | 4,045,000; 4,319,000 | 4.8; 4.6 | 1.6; 1.4 | 1% |
+
+| an epoch of 18,000 events, ms from its start | logged | declared | rows fetched | lent | at the hub | returned | answered |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the typical one | 7 | 13 | 23 | 40 | 48 | 80 | 81 |
+| the slowest 1% | 18 | 27 | 48 | 72 | 79 | 106 | 113 |
+
+Jobs took 44% of the machine, the load generator 16%, saving rows and entries 12%, the listener 5% and touching fresh memory 2%. It idled for 19%. No function took over 3.2%.
+
+**The cores are nearly the limit.** The ledger and its generator take 6 µs an event, so 32 cores could carry 5,300,000/s at most. A wider window gains nothing that can be told from the noise.
+The longest stage is the wait for the hub's turn, so its thread is the next limit. A fifth of the time lay in gaps of over 12 ms between epochs at the hub, which may be checkpoints.

@@ -76,14 +76,22 @@ pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
     assert_eq!(site.exported_rows(), ["1,6"]);
 }
 
-/// A ledger whose one large epoch has a hanging event at each end, and so in two chunks.
-fn with_two_hangs(memory_mib: &'static str) -> Site {
+/// A ledger that will put a post of 4,000 events into one epoch.
+fn ready_for_one_large_epoch(memory_mib: &'static str) -> Site {
     let mut site = Site::new();
     tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
     site.memory_mib = memory_mib;
     site.restart();
     // Each batch may be twice as large as the one before.
     (2..=7).for_each(|count| assert_eq!(site.bump(), count));
+    // For the sake of a light client, a large post may be cut into pieces. One is forgotten after 4 s.
+    thread::sleep(std::time::Duration::from_secs(5));
+    site
+}
+
+/// A ledger whose one large epoch has a hanging event at each end, and so in two chunks.
+fn with_two_hangs(memory_mib: &'static str) -> Site {
+    let site = ready_for_one_large_epoch(memory_mib);
     let event = |key| match key {
         0 | 3999 => json!({"key": key, "at": "apply", "how": "loop"}).to_string(),
         _ => json!({"key": key}).to_string(),
@@ -125,11 +133,7 @@ pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_orde
 }
 
 pub fn two_hangs_in_one_large_group_are_named_and_rejected_in_turn() {
-    let mut site = Site::new();
-    tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
-    site.memory_mib = "1024";
-    site.restart();
-    (2..=7).for_each(|count| assert_eq!(site.bump(), count));
+    let site = ready_for_one_large_epoch("1024");
     // The first event writes a row that all others read.
     let event = |key| match key {
         0 => json!({"key": 0}).to_string(),

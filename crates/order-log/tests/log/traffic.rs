@@ -7,7 +7,7 @@ use ledgerline_order_log::Reader;
 use tokio::time::{sleep, timeout};
 
 use crate::failover::{highest_term, patient};
-use crate::harness::{CLIENTS, Cluster, Order, PATIENCE, read_to_end};
+use crate::harness::{CLIENTS, Cluster, Order, PATIENCE};
 
 const RECORD_BYTES: usize = 256 << 10;
 
@@ -69,7 +69,10 @@ async fn a_slow_leader_appends_no_hedged_copies() {
         cluster.client.append(0, record.clone());
         read_up_to(&mut reader, record).await;
     }
-    let held = read_to_end(&cluster.client, 0, 0).await.unwrap();
+    // A follower may not know the end yet, and a copy of the third would come before this.
+    let last = Bytes::from("last");
+    cluster.client.append(0, last.clone());
+    let held = read_up_to(&mut cluster.client.read(0, 0), &last).await;
     assert_eq!(highest_term(&cluster.whole().await), term);
-    assert_eq!(Vec::from_iter(held.into_iter().map(|(_, record)| record)), records);
+    assert_eq!(held, [&records[..], &[last]].concat());
 }

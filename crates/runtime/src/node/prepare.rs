@@ -51,14 +51,19 @@ impl Occasion {
     }
 
     /// Does two steps of a start, in this order unless events wait for them.
-    pub async fn both<A, B>(
+    ///
+    /// They are boxed, as each nesting would treble their size, until that outgrew a thread's stack.
+    pub fn both<A, B>(
         self,
         first: impl Future<Output = Result<A>>,
         second: impl Future<Output = Result<B>>,
-    ) -> Result<(A, B)> {
-        match self.is_switch() {
-            true => tokio::try_join!(first, second),
-            false => Ok((first.await?, second.await?)),
+    ) -> impl Future<Output = Result<(A, B)>> {
+        let (first, second) = (Box::pin(first), Box::pin(second));
+        async move {
+            match self.is_switch() {
+                true => tokio::try_join!(first, second),
+                false => Ok((first.await?, second.await?)),
+            }
         }
     }
 }
@@ -120,6 +125,7 @@ impl Node {
         };
         let place = (&identity.layout, id.shard);
         let restore = checkpoint::restore_with_keys(&role.state_store, store, configuration, place);
+        let restore = Box::pin(restore);
         let (has_right_widths, restored, links) = match occasion.is_switch() {
             true => {
                 // A new version is tried on every shard's keys.
@@ -128,7 +134,7 @@ impl Node {
                     false => 0..SLOTS,
                 };
                 let read_ahead = store.read_last_delta(&newest, id.shard, slots).map(Ok);
-                let link = self.link(&role, &newest.checkpoint, store);
+                let link = Box::pin(self.link(&role, &newest.checkpoint, store));
                 let (checked, (), restored, links) =
                     Box::pin(async { tokio::try_join!(check, read_ahead, restore, link) }).await?;
                 (checked, restored.filter(|(it, _)| it.epoch == newest.epoch()), links)

@@ -24,9 +24,20 @@ def tpcc(*words: str) -> None:
 
 
 def send_signal(number: int, *names: str) -> None:
-    for process in json.loads((WORK / "ledger/cluster.json").read_text())["processes"]:
-        if process["name"] in names:
-            os.kill(process["pid"], number)
+    processes = json.loads((WORK / "ledger/cluster.json").read_text())["processes"]
+    pids = [process["pid"] for process in processes if process["name"] in names]
+    for pid in pids:
+        os.kill(pid, number)
+    while number == signal.SIGKILL and any(map(has_threads, pids)):
+        time.sleep(0.05)
+
+
+def has_threads(pid: int) -> bool:
+    """A killed process holds its ports until its last thread has ended. Only a zombie's first thread stays listed."""
+    try:
+        return len(os.listdir(f"/proc/{pid}/task")) > 1
+    except OSError:
+        return False
 
 
 def check_snapshot() -> int:

@@ -271,6 +271,12 @@ fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
         // The new node can carry on alone, and the one that stayed recovers with the old file.
         site.signal("node-0-0", "KILL");
         site.succeeds(&format!("snapshot export {CONFIG} --out by-the-spare"));
+        // A killed process holds its ports until its last thread has ended.
+        let has_ended = |_| {
+            thread::sleep(Duration::from_millis(50));
+            ledgerline_local::port_is_free(site.node_port())
+        };
+        assert!((0..1200).any(has_ended), "the killed node never ended");
         survivor =
             Some(site.start_until(&format!("node {CONFIG} --name node-0-0"), "running from"));
     });

@@ -831,3 +831,11 @@ The first guess was that the window grows without limit. It can, and is capped n
   A sweep with slices of 30 and 100 bytes and slow jobs did not end within 150 s on a busy machine, and we did not find out why. So no such bug is planted.
 - Only rows are measured, and not the keys that come with them. In an answer to a round, each range's last row and first page do not count. Nor does anything that stays within a shard.
 - This work left the rollback with a shadow that stays, and `chaos` with tiny chunks and parts, as the review found them.
+
+Four changes followed that review. Each ends a race in a test, and none changes a limit or an assertion.
+
+| test | change |
+| --- | --- |
+| the three tests of two hangs in one epoch | They wait 5 s before their large post. On a busy machine the ledger had taken it for a flood beside the single events before it, and cut it into pieces. |
+| `a_slow_leader_appends_no_hedged_copies` | It reads up to a last record. A follower with a slow disk had told of an earlier end, as it may. |
+| `a_machine_that_sleeps_through_its_replacement_…`, and TPC-C's faults | They wait until a killed node has let go of its ports. |

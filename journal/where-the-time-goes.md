@@ -136,7 +136,7 @@ At 600,000/s nothing has changed. There are 84 epochs a second, and the mesh, th
 **The question.** What does one process finish when it is offered 5,000,000 events/s, and is its limit the cores, the hub's thread or the window? That needs 32 cores on which nothing else runs.
 
 These runs took 6 s each, after 3 of warm-up, with 40 million wallets and native topics. **None was verified.** The binary was an incremental build with a prebuilt RocksDB, of about 742f2569.
-[A verified comparison](runs/the-hub-alone.md) came later. The limit is the prototype's 7,700,000/s.
+The limit is the prototype's 7,700,000/s.
 
 | setting | offered | finished | µs an event | of the load generator | stolen |
 | --- | --- | --- | --- | --- | --- |

@@ -156,3 +156,5 @@ Jobs took 44% of the machine, the load generator 16%, saving rows and entries 12
 
 **The cores are nearly the limit.** The ledger and its generator take 6 µs an event, so 32 cores could carry 5,300,000/s at most. A wider window gains nothing that can be told from the noise.
 The longest stage is the wait for the hub's turn, so its thread is the next limit. A fifth of the time lay in gaps of over 12 ms between epochs at the hub, which may be checkpoints.
+
+**A further question.** That binary had no [fairness](fairness.md), and a verified comparison with it finished only 2,400,000/s. Does fairness hold this load back? The same runs are repeated with it.

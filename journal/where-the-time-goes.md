@@ -157,4 +157,7 @@ Jobs took 44% of the machine, the load generator 16%, saving rows and entries 12
 **The cores are nearly the limit.** The ledger and its generator take 6 µs an event, so 32 cores could carry 5,300,000/s at most. A wider window gains nothing that can be told from the noise.
 The longest stage is the wait for the hub's turn, so its thread is the next limit. A fifth of the time lay in gaps of over 12 ms between epochs at the hub, which may be checkpoints.
 
-**A further question.** That binary had no [fairness](fairness.md), and a verified comparison with it finished only 2,400,000/s. Does fairness hold this load back? The same runs are repeated with it.
+**A further question.** That binary had no [fairness](fairness.md), and [a verified comparison](runs/the-hub-alone.md) with it finished only 2,400,000/s. Does fairness hold this load back? The same runs are repeated with it.
+
+It does not seem to: every epoch was full, with 18,000 events. But 2df7597c finished only 2,384,000/s in 6 s and 2,965,000/s in 14 s, at 5.6 and 5.4 µs, on a machine whose host stole 30% and 13%.
+So **the rates above 4,000,000/s were seen on one quiet host only, and are not confirmed for any later commit.**

@@ -59,8 +59,9 @@ class Ledger:
 
 
 def has_ended(pid):
+    """A process holds its ports until its last thread has ended."""
     try:
-        return not Path(f"/proc/{pid}/cmdline").read_bytes()
+        return not Path(f"/proc/{pid}/cmdline").read_bytes() and len(os.listdir(f"/proc/{pid}/task")) <= 1
     except OSError:
         return True
 

@@ -10,7 +10,7 @@ mod rolling;
 mod support;
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode};
+use std::process::Command;
 
 use clap::Parser;
 use libtest_mimic::Trial;
@@ -47,7 +47,7 @@ macro_rules! tests {
     };
 }
 
-fn main() -> ExitCode {
+fn main() {
     if std::env::current_exe().unwrap().ends_with(NEXT) {
         ledgerline_upgrades::become_next_release();
         let Arguments { versions, command } = Arguments::parse();
@@ -62,5 +62,7 @@ fn main() -> ExitCode {
         rolling::it_does_so_with_a_power_cut_at_each_step,
         rolling::it_does_so_with_a_split_at_each_step,
     ];
-    libtest_mimic::run(&libtest_mimic::Arguments::from_args(), tests).exit_code()
+    let conclusion = libtest_mimic::run(&libtest_mimic::Arguments::from_args(), tests);
+    // Exit handlers would free OpenSSL's globals, which librdkafka's threads may still be using.
+    signal_hook::low_level::exit(if conclusion.has_failed() { 101 } else { 0 })
 }

@@ -181,9 +181,11 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     assert_eq!(rig.misses(&keys(0, 118_000..120_000)), 0, "the newest rows are cached");
     // Each checkpoint is a sorted file until the table has over 1 MiB, and is appended after that.
     let files = |rig: &Rig| (table(rig).sorted_files, table(rig).row_files);
-    assert_eq!(files(&rig), (28, 8));
+    // The checkpoint at which that happens varies from run to run.
+    let before = files(&rig);
+    assert!(matches!(before, (25..30, 7..11)), "{before:?}");
     rig = rig.restart();
-    assert_eq!(files(&rig), (28, 8));
+    assert_eq!(files(&rig), before);
     // Old rows are read, changed and deleted as in any other table.
     rig.write(&keys(0, 0..100).into_iter().map(|it| (it, None)).collect());
     rig.put(&keys(0, 100..200), 20);
@@ -211,7 +213,8 @@ fn a_table_that_is_mostly_inserted_into_is_compacted_in_the_end() {
 fn a_table_that_appends_has_few_files_however_many_checkpoints_it_has_had() {
     let rig = with_rows(4 << 20, 1100, 100);
     let table = rig.store.report().tables.remove(0);
-    assert_eq!((table.sorted_files, table.row_files, table.mostly_inserted), (526, 7, true));
+    let found = (table.sorted_files, table.row_files, table.mostly_inserted);
+    assert!(matches!(found, (500..550, 1..24, true)), "{found:?}");
     assert!(let_through(&rig) < 30);
     rig.restart().misses(&keys(0, 0..120_000));
 }

@@ -448,3 +448,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
+- [The sink never caught up after changed results were accepted](sink-stays-behind-after-accepted-changes.md)

@@ -449,3 +449,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [The sink never caught up after changed results were accepted](sink-stays-behind-after-accepted-changes.md)
+- [A round with no room spun for ever on a cold row](a-round-without-room-spun-for-ever.md)

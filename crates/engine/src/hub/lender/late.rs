@@ -103,7 +103,8 @@ impl Lender {
             return;
         };
         let unread = keys[reading.next..].iter_mut().map(|(key, handle)| (&key[..], handle));
-        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes);
+        // The first row is answered even with no room, and a read without any would never send for it.
+        let room_bytes = most_bytes.saturating_sub(reading.spent_bytes).max(1);
         let read = rows.read((epoch, time), unread, room_bytes, |_, row| {
             out.put_optional(row);
             reading.next += 1;

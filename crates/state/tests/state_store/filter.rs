@@ -181,9 +181,9 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     assert_eq!(rig.misses(&keys(0, 118_000..120_000)), 0, "the newest rows are cached");
     // Each checkpoint is a sorted file until the table has over 1 MiB, and is appended after that.
     let files = |rig: &Rig| (table(rig).sorted_files, table(rig).row_files);
-    // The checkpoint at which that happens varies from run to run.
+    // That can slip by a checkpoint or two, while rows are being moved.
     let before = files(&rig);
-    assert!(matches!(before, (25..30, 7..11)), "{before:?}");
+    assert!(matches!(before, (27..=29, 7..=10)), "{before:?}");
     rig = rig.restart();
     assert_eq!(files(&rig), before);
     // Old rows are read, changed and deleted as in any other table.
@@ -214,7 +214,7 @@ fn a_table_that_appends_has_few_files_however_many_checkpoints_it_has_had() {
     let rig = with_rows(4 << 20, 1100, 100);
     let table = rig.store.report().tables.remove(0);
     let found = (table.sorted_files, table.row_files, table.mostly_inserted);
-    assert!(matches!(found, (500..550, 1..24, true)), "{found:?}");
+    assert!(matches!(found, (525..=528, 5..=10, true)), "{found:?}");
     assert!(let_through(&rig) < 30);
     rig.restart().misses(&keys(0, 0..120_000));
 }

@@ -8,4 +8,4 @@ configMapGenerator:
     # A new layout needs no restart of the nodes that stay, so the name must not change with it.
     options: { disableNameSuffixHash: true }
 images:
-  - { name: ledgerline, newName: registry.example/ledgerline, newTag: 0.2.0 }
+  - { name: ledgerline, newName: registry.example/ledgerline, newTag: 0.3.0 }

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>ledgerline</groupId>
   <artifactId>ledgerline-client</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <name>Ledgerline client</name>
   <description>Posts events to Ledgerline in batches, with idempotency keys, retries and hedging</description>
   <licenses>

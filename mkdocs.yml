@@ -24,9 +24,8 @@ nav:
   - Home: index.md
   - Tutorials:
       - tutorials/first-ledger.md
-      - tutorials/first-application.md
       - tutorials/local-cluster.md
-      - tutorials/code-tour.md
+      - tutorials/first-application.md
   - How-to guides:
       - how-to/install.md
       - Build an application:
@@ -41,7 +40,6 @@ nav:
           - how-to/native-topics.md
           - how-to/post-events.md
           - how-to/outside-kafka.md
-          - how-to/kafka-clients.md
           - how-to/patch-kafka.md
           - how-to/schemas.md
           - how-to/warehouse.md
@@ -49,7 +47,6 @@ nav:
       - Operate:
           - how-to/deploy-cluster.md
           - how-to/sizing.md
-          - how-to/benchmark.md
           - how-to/zones.md
           - how-to/security.md
           - how-to/monitor.md
@@ -71,7 +68,6 @@ nav:
       - concepts/guarantees.md
       - concepts/applications.md
       - concepts/time.md
-      - concepts/retries.md
       - concepts/order-log.md
       - concepts/storage.md
       - concepts/reconfiguration.md

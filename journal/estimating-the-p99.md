@@ -1,6 +1,6 @@
 # Estimating the p99
 
-`doctor` has a few seconds to say what p99 a deployment will have, perhaps before the ledger exists. [Its page](../docs/how-to/benchmark.md#estimating-without-a-load) states the model.
+`doctor` has a few seconds to say what p99 a deployment will have, perhaps before the ledger exists. [Its page](../tools/trials/README.md#estimating-without-a-load) states the model.
 It began in 8ccf64c.
 
 ## What is measured, and why

@@ -130,7 +130,7 @@ as that fills every connection. Five clients shared each run:
 | --- | --- |
 | librdkafka with its default timeouts | **61.1 s**; it logged `Timed out ProduceRequest in flight (after 61754ms)` |
 | the same, with only `socket.timeout.ms=5000` | 13.8 s |
-| librdkafka, franz-go and Java, with [our settings](../docs/how-to/kafka-clients.md) | 12.9, 11.7 and 11.8 s |
+| librdkafka, franz-go and Java, with [our settings](../docs/how-to/outside-kafka.md#configuring-clients) | 12.9, 11.7 and 11.8 s |
 
 The original runs kept no client log, so that they had this cause is inferred from the same minute. Their HTTP clients sat out a 40 s timeout, which fits.
 

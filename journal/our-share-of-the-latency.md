@@ -1,6 +1,6 @@
 # Our share of the latency
 
-**Problem.** Through Kafka, the median was 20 to 30 ms above that of [the floor](../docs/how-to/benchmark.md#what-kafka-alone-costs), and the goal is a p99 at most
+**Problem.** Through Kafka, the median was 20 to 30 ms above that of [the floor](../tools/trials/README.md#what-kafka-alone-costs), and the goal is a p99 at most
 30 ms above the floor's. **We took about 4 ms off the median, and did not reach that goal in these trials:** the gap at the p99 was 46 ms.
 
 All trials ran on separate AMD EPYC VMs: one triple of 4-core brokers, 4 shards of two 2-core nodes, three log servers, 1M wallets, fsynced sources and franz-go.

@@ -31,3 +31,26 @@ as a path.
 Error messages and alerts name pages, and nothing checked those names. `scripts/docs/links.py` now resolves every
 Markdown link, every mention of a page, and every quoted heading before one. The headings that messages quote kept their
 wording, because scripts match on it.
+
+## The guides for 0.3: from 30,000 words to under 19,000
+
+The first rewrite had left each fix's exception in the guide that it concerned. This time a page keeps the usual procedure, and every
+warning whose neglect loses data or money. Rare cases and exact rules went beside their code, mostly word for word. Lists of what a
+command refuses were dropped where the command says so itself. No promise left `guarantees.md`, though the order log's twelve became five
+paragraphs. The first tutorial is now in SQL, and each recipe gives its SQL form first.
+
+| Text | Now in |
+| --- | --- |
+| The code tour | [crates/engine/TOUR.md](../crates/engine/TOUR.md) |
+| Measuring a ledger, `doctor`'s formulas, and the trial of zones | [tools/trials](../tools/trials/README.md) |
+| Exact rules of retries, clocks and admission; settings of Kafka clients; the filter for foreign records | [examples/clients](../examples/clients/README.md) |
+| The Kafka patch's effects, rare repairs of brokers, held transactions, mirrors, OAuth and quotas | [deploy/kafka](../deploy/kafka/README.md) |
+| Fine points of secrets, memory, zones and large layouts | [deploy](../deploy/README.md) |
+| Exact rules of the sink, of `poison reject`, and of builds and activations | READMEs in `crates/ledgerline/src` |
+| How nodes count calendar time | [its module](../crates/runtime/src/calendar/README.md) |
+| Rare cases of restores, exports, damaged checkpoints, set-aside log copies, timers and feeds | the READMEs of `backup`, `checkpoints`, `order-log` and `engine` |
+| Copying tables, and moving from an outside Kafka | `start-over.md`, with the other ways to replace a ledger without a backup |
+| The previous release's plot of rates, and waits in a zone's failure | [runs/benchmarks-0.2](runs/benchmarks-0.2.md), [runs/small-measurements](runs/small-measurements.md) |
+
+The design review asked for one page on replacing a ledger and two on an outside Kafka. There are two and three guides, because error
+messages name those pages, and tests read their commands out of `failover.md` and `start-over.md`.

@@ -51,7 +51,7 @@ Sources are now fetched eagerly only in the second half of an epoch, and every 2
 the nodes from about 8.0 cores to 7.4, and was never timed apart from the dealing.
 
 **`bench` gained nothing, and may have lost a little. One librdkafka producer for all 64 partitions still misses 150 ms.** It needs
-more connections, that is, more producers or more brokers; [docs/how-to/outside-kafka.md](../docs/how-to/kafka-clients.md) says so.
+more connections, that is, more producers or more brokers; [docs/how-to/outside-kafka.md](../docs/how-to/outside-kafka.md#configuring-clients) says so.
 
 With 40M wallets for 60 s, verified, four producers then saw 50 / 85 on a Xeon VM, and Kafka's share was 19 / 42.
 

@@ -8,7 +8,7 @@ Both followers then cut off an acknowledged record and fetched it again, many ti
 **The fix, in part.** A log that ends in an epoch that has not begun loses to any other complete log that is at least as long.
 
 **What is left.** It still wins if it is the longest, since the others may be short because their disks are old, and a stall is better than a loss. It can also win if the damaged epoch has really begun.
-The expected failure is `damaged_leader_epoch_wins_the_election`. [Repairing the batch](../../docs/how-to/patch-kafka.md#what-a-patched-cluster-does-when-all-replicas-have-stopped) ended the stall in a trial, and lost nothing.
+The expected failure is `damaged_leader_epoch_wins_the_election`. [Repairing the batch](../../deploy/kafka/README.md#what-a-patched-cluster-does-when-all-replicas-have-stopped) ended the stall in a trial, and lost nothing.
 
 **What it costs.** Nothing. The damaged copy may stay out of sync until its folder is emptied.
 

@@ -7,7 +7,7 @@ It then begins a new producer epoch for all partitions, and sends again what was
 
 **The fix.** The ledger was right, as each copy is a record of its own. Tests that count records now write them with `QueuedProducer`, which is `bench`'s own producer. It resends a batch byte for byte and never changes its epoch.
 That is the load of the sidelining tests, and the results of the stand-in for a ledger in `bench`'s tests. Their assertions are unchanged. The test of librdkafka itself excuses a repeat only where the two batches' headers show different producer epochs.
-[docs/how-to/kafka-clients.md](../../docs/how-to/kafka-clients.md#librdkafka-can-write-an-event-twice) tells its users the truth, and names transactions as the way to send once. In the same trial with transactions,
+[docs/how-to/outside-kafka.md](../../examples/clients/README.md#librdkafka-can-write-an-event-twice) tells its users the truth, and names transactions as the way to send once. In the same trial with transactions,
 librdkafka skipped a sequence twice, failed those two transactions, and repeated none of 6,480 committed events.
 
 **What it costs.** The sidelining tests no longer have a stock producer as their load. The independent check still has one.

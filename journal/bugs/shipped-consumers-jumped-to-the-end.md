@@ -1,6 +1,6 @@
 # The consumer settings that we ship skipped results after a power cut
 
-**How it showed.** By reading: docs/how-to/kafka-clients.md demands an `auto.offset.reset` that neither the Java settings nor librdkafka's had.
+**How it showed.** By reading: docs/how-to/outside-kafka.md demands an `auto.offset.reset` that neither the Java settings nor librdkafka's had.
 
 **The cause.** Both clients jump to the end by default when an offset is out of range, as it is until the ledger has written lost results again.
 

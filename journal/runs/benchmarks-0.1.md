@@ -93,7 +93,7 @@ And at `01a4a4a` on a Xeon VM, with the script's commands issued by hand:
 | --- | --- | --- | --- | --- | --- |
 | 10k | 20 | 24 | 35 | 39 | |
 | 250k | 60 | 34 | **52** | 144 | |
-| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](../../docs/how-to/kafka-clients.md) |
+| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](../../docs/how-to/outside-kafka.md#configuring-clients) |
 | 400k | 60 | 42 | **81** | 108 | |
 | 500k | 60 | 73 | 1,237 | 1,868 | still behind from a stall in the warm-up; after that, no second was over 225 |
 | 500k | 60 | 246 | 1,327 | 1,524 | the same work took a quarter more CPU, and few cores were idle |

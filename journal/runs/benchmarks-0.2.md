@@ -30,6 +30,10 @@ It does not explain the embedded ledger's misses, for which [that rate is near t
 
 Verifying took longer than we had allowed. So this commit was **not** timed in turn with `cf65cf9` or `12f2cd7`, nor over HTTP, through an outside Kafka, or with stock clients, TPC-C, statements, the feed or a backup.
 
+![The p99 against the rate](plots-0.2/p99-by-rate.svg)
+
+Each point is the median of three runs, and its bar spans the best and the worst. The dashed line is 150 ms.
+
 ## PostgreSQL 18.6
 
 It was conda-forge's build, on another such VM, with 40 million wallets. [The set-up](../other-databases.md) has an entry of its own. One server took all six rounds, in this order, and `entries` was emptied before each.

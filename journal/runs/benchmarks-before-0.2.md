@@ -38,7 +38,7 @@ and also the figures for [one machine](../native-latency.md), and for [the feed,
 ## Separate machines
 
 These are sets of 29 AMD EPYC VMs, about 2 ms apart: 4 shards of two nodes, 3 log servers and 12 brokers with 4 cores each, and others for
-3 controllers, S3 and the load. The client is franz-go, with [the documented settings](../../docs/how-to/kafka-clients.md). Every run sends 250,000 events/s.
+3 controllers, S3 and the load. The client is franz-go, with [the documented settings](../../docs/how-to/outside-kafka.md#configuring-clients). Every run sends 250,000 events/s.
 
 **These runs used Kafka 4.4 with timeouts that [invite it to lose records](../../docs/how-to/patch-kafka.md):** a session of 450 ms, and 200 ms for a lagging replica. Those are now 3 s and 2 s.
 This section and those below also predate [the fixes of bugs](../cost-of-the-fixes.md), which added time through Kafka, and [fewer fsyncs](../unsynced-results.md), which took it off again.
@@ -57,7 +57,7 @@ A broker that fails now stalls its partitions for about 3 s, and the rows with s
 | posted | nodes and log servers fail, one after another | `7e27b91` | 77, 64, 68 |
 
 **Most of the p99 is Kafka's,** which waits for every in-sync replica, once for the event and once for its result.
-A program that [only copies](../../docs/how-to/benchmark.md#what-kafka-alone-costs) sources to results had p99s of 49 to 58 ms on the brokers of the first row.
+A program that [only copies](../../tools/trials/README.md#what-kafka-alone-costs) sources to results had p99s of 49 to 58 ms on the brokers of the first row.
 
 ```sh
 scripts/machines.sh --host ... --log-servers ... --brokers ... --controllers ... --nodes ... --stores ... --loaders ... up   # on every machine

@@ -38,11 +38,11 @@ scripts/machines.sh ... verify
 ```
 
 "Kafka" is the p99 until a broker had acknowledged the event, which is before Ledgerline sees it. "Stolen" is the percentage of its time that the host
-took from the worst-off broker, log server and node. The *floor* is [a program that only copies](../../docs/how-to/benchmark.md#what-kafka-alone-costs), and is not verified.
+took from the worst-off broker, log server and node. The *floor* is [a program that only copies](../../tools/trials/README.md#what-kafka-alone-costs), and is not verified.
 
 ### Through Kafka
 
-The client is franz-go, with [the documented settings](../../docs/how-to/kafka-clients.md). Version 0.1 (`1909e44`) ran in turn on the same machines, with brokers of its own,
+The client is franz-go, with [the documented settings](../../docs/how-to/outside-kafka.md#configuring-clients). Version 0.1 (`1909e44`) ran in turn on the same machines, with brokers of its own,
 its order log in Kafka, and **unsynced** sources. In the order run:
 
 | | sources | p50 | p99 | worst second's p99 | longest wait | Kafka | stolen |

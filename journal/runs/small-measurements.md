@@ -80,3 +80,18 @@ the order log resumes. The exception is the start of an application with `placed
 
 With 125 million entries a shard, nodes of 8 GB drained events as fast as with none, and held 60,000/s against 80,000/s. They
 ran for [an hour, across two new bases](benchmarks-0.1.md#an-hour), in 5 GB of memory.
+
+## Clients while a zone falls silent
+
+These come from `scripts/zone-trial.sh`, before release 0.3.
+These are the longest waits at group consumers, from one run each on a busy 32-core VM. The runs with default settings
+had 500 events/s, and franz-go's range leaves out a zone loss during an overload.
+
+| Client | Events/s | A zone falls silent | It returns | It falls silent, with default settings |
+| --- | --- | --- | --- | --- |
+| franz-go | 200,000 | 602 to 635 ms | 117 to 136 ms | 50 s |
+| Java | 100,000 | 500 to 561 ms | 57 to 94 ms | 30 s |
+| librdkafka | 60,000 | 516 to 852 ms | 92 to 328 ms | 61 s |
+
+Events from the HTTP libraries waited at most 148 ms. With three shards whose replicas rotate through the zones, 750 to
+1,130 bytes crossed zones per event, without clients and the store.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws a folder's plots from its figures.json: this one, or one that is named, such as docs/plots. Needs matplotlib."""
+"""Draws a folder's plots from its figures.json: this one, or one that is named, such as ../plots-0.2. Needs matplotlib."""
 
 import json
 import sys

@@ -1,4 +1,4 @@
-//! The move from an outside Kafka, as docs/how-to/native-topics.md describes it.
+//! The move from an outside Kafka, as docs/how-to/start-over.md describes it.
 
 use std::net::TcpStream;
 use std::process::Command;

@@ -17,7 +17,7 @@ use super::report::{Kind, Server, Severity, Timing};
 use super::{Exam, PATIENCE, SAMPLING_PAUSE, SAMPLING_TIME, Sample, patiently, sample};
 use crate::Application;
 
-/// As many as docs/how-to/kafka-clients.md advises, each with one request in flight.
+/// As many as examples/clients/README.md advises, each with one request in flight.
 const PRODUCERS: usize = 4;
 const BATCH_BYTES: usize = 4 << 10;
 const MOST_PARTITIONS: u32 = 128;

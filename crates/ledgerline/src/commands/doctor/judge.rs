@@ -1,4 +1,4 @@
-//! From measurements to findings, and to an estimate of the p99. docs/how-to/benchmark.md states the model,
+//! From measurements to findings, and to an estimate of the p99. tools/trials/README.md states the model,
 //! and journal/estimating-the-p99.md has the runs that its numbers come from.
 
 use ledgerline_config::Config;

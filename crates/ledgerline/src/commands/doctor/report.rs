@@ -185,7 +185,7 @@ impl Display for Report {
             writeln!(
                 f,
                 "That is a model, for about 250,000 events/s, spare CPU and the documented client \
-                 settings (docs/how-to/benchmark.md).\n"
+                 settings (tools/trials/README.md).\n"
             )?;
         }
         if !self.findings.is_empty() {

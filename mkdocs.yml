@@ -85,7 +85,6 @@ nav:
           - reference/http.md
           - reference/kafka-protocol.md
           - reference/proxy.md
-          - reference/tallyway.md
       - Data:
           - reference/results.md
           - reference/columns.md
@@ -95,8 +94,6 @@ nav:
       - Operations:
           - reference/status.md
           - reference/metrics.md
-          - reference/alerts.md
           - reference/runbooks.md
           - reference/outside-kafka.md
-          - reference/managed-kafka.md
           - reference/files.md

@@ -1,4 +1,4 @@
-"""Tallyway run one event at a time, written from docs/reference/tallyway.md alone."""
+"""Tallyway run one event at a time, written from examples/tallyway/README.md alone."""
 
 import csv
 import json

@@ -46,7 +46,7 @@ class Case:
 
 
 def read_cases(words: list[str], more_arguments: list[str]) -> list[Case]:
-    known_issues = (ROOT / "docs/reference/known-issues.md").read_text()
+    open_bugs = (HERE / "README.md").read_text()
     cases = []
     for line in (HERE / "expected-failures.txt").read_text().splitlines():
         if not line or line.startswith("#"):
@@ -54,8 +54,8 @@ def read_cases(words: list[str], more_arguments: list[str]) -> list[Case]:
         shows, binary, script, *arguments = line.split()
         if shows not in ("always", "race"):
             sys.exit(f"This line must begin with `always` or `race`: {line}")
-        if not words and f"`{script}`" not in known_issues:
-            sys.exit(f"Describe `{script}` in docs/reference/known-issues.md.")
+        if not words and f"`{script}`" not in open_bugs:
+            sys.exit(f"Describe `{script}` in checks/known-bugs/README.md.")
         if not words or any(word in line for word in words):
             cases.append(Case(shows == "race", binary, script, (*arguments, *more_arguments)))
     return cases

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. The open ones are among the
-[known issues](../../docs/reference/known-issues.md). [Three comparisons](../cost-of-the-fixes.md) measure what the fixes cost together.
+[list of open bugs](../../checks/known-bugs/README.md). [Three comparisons](../cost-of-the-fixes.md) measure what the fixes cost together.
 
 ## In Kafka, and in our use of it
 

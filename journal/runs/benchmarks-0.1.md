@@ -2,7 +2,7 @@
 
 The order log was a Kafka topic then, and sources were not fsynced. [The current figures](../../docs/reference/benchmarks.md) have a page of their own.
 
-The load is [Tallyway's standard one](../../docs/reference/tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an
+The load is [Tallyway's standard one](../../examples/tallyway/README.md), with 40 million wallets and a new seed each time. Latency runs from an
 event's scheduled time until a consumer has its result. A rate is **held** if 99% take under 150 ms for 60 s or more. Clusters
 have two replicas, Kafka at replication 3, a fsynced order log, and checkpoints running. `verify` passed on every ledger on this page.
 Times are in ms, and a run was made once unless it is listed more often. [Earlier runs](earlier-runs.md) have a page of their own, and

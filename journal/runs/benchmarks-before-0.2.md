@@ -2,7 +2,7 @@
 
 This is what the manual said until [the runs for 0.2](benchmarks-0.2.md) replaced it.
 
-The load is [Tallyway's standard one](../../docs/reference/tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an event's scheduled
+The load is [Tallyway's standard one](../../examples/tallyway/README.md), with 40 million wallets and a new seed each time. Latency runs from an event's scheduled
 time until a client has its result. A rate is **held** if 99% of events take under 150 ms for 60 s or more. Clusters have two
 replicas, Kafka at replication 3, and checkpoints running. `verify` checked every result and the final tables.
 

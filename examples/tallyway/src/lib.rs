@@ -1,7 +1,7 @@
 //! Tallyway, a payments network written on Ledgerline's public API.
 //!
 //! Transfers, payments and refunds are all one [`Movement`] of money from a payer to a payee.
-//! `docs/reference/tallyway.md` states what goes in and what comes out, and `vectors/` pins it down.
+//! `examples/tallyway/README.md` states what goes in and what comes out, and `vectors/` pins it down.
 //!
 //! ```
 //! let mut ledger = ledgerline_api::Harness::new(tallyway::application());

@@ -1,4 +1,4 @@
-//! What a movement declares and does. Comments number the rules as `docs/reference/tallyway.md` does.
+//! What a movement declares and does. Comments number the rules as `examples/tallyway/README.md` does.
 
 use std::fmt::Display;
 

@@ -1,4 +1,4 @@
-//! Tallyway as `docs/reference/tallyway.md` describes it, checked through the test harness.
+//! Tallyway as `examples/tallyway/README.md` describes it, checked through the test harness.
 
 use std::collections::BTreeSet;
 use std::fs;

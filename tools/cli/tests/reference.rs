@@ -31,23 +31,28 @@ fn assert_current(page: &str, text: &str) {
 
 #[test]
 fn the_command_reference_is_current() {
-    let mut page =
-        format!("{NOTICE}\n# Commands\n\nThis is what `--help` prints for each command.\n");
-    describe_command(&[], &mut page);
+    let mut page = format!(
+        "{NOTICE}\n# Commands\n\n\
+         `ledgerline COMMAND --help` describes a command's arguments and flags.\n\n\
+         | Command | What it does |\n| --- | --- |\n"
+    );
+    list_commands(&[], &mut page);
     assert_current("docs/reference/commands.md", &page);
 }
 
-fn describe_command(words: &[&str], page: &mut String) {
+/// Adds a row for a command, or for each of its subcommands, with the first sentence of its help.
+fn list_commands(words: &[&str], page: &mut String) {
     let output = Command::new(env!("CARGO_BIN_EXE_ledgerline")).args(words).arg("--help").output();
     let help = String::from_utf8(output.unwrap().stdout).unwrap();
-    let lines: Vec<_> = help.lines().map(str::trim_end).collect();
-    let title = [&["ledgerline"], words].concat().join(" ");
-    *page += &format!("\n## {title}\n\n```text\n{}\n```\n", lines.join("\n"));
-    let listed = lines.iter().skip_while(|line| **line != "Commands:").skip(1);
-    for name in listed.map_while(|line| line.split_whitespace().next()) {
-        if name != "help" {
-            describe_command(&[words, &[name]].concat(), page);
-        }
+    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let subcommands: Vec<_> = listed.map_while(|line| line.split_whitespace().next()).collect();
+    if subcommands.is_empty() {
+        let summary = help.lines().next().unwrap();
+        let sentence = summary.split(". ").next().unwrap().trim_end_matches('.');
+        *page += &format!("| `{}` | {sentence}. |\n", words.join(" "));
+    }
+    for name in subcommands.into_iter().filter(|name| *name != "help") {
+        list_commands(&[words, &[name]].concat(), page);
     }
 }
 
@@ -58,32 +63,12 @@ fn the_configuration_reference_is_current() {
     let mut page = format!(
         "{NOTICE}\n# Configuration\n\n\
          One file describes a whole ledger, and is the same on every machine. An unknown field is an \
-         error.\nA secret is written as `{{ file = \"PATH\" }}` or `{{ env = \"NAME\" }}`. \
+         error.\nFields are optional unless marked, and booleans are false by default.\n\
+         A secret is written as `{{ file = \"PATH\" }}` or `{{ env = \"NAME\" }}`. \
          [deploy/](../../deploy) has whole examples.\n"
     );
-    describe_sections("Config", "", &items, &mut page);
+    describe_sections("Config", "", &items, &mut BTreeMap::new(), &mut page);
     assert_current("docs/reference/configuration.md", &page);
-}
-
-#[test]
-fn the_alert_reference_is_current() {
-    let rules = fs::read_to_string(root().join("deploy/prometheus/alerts.yaml")).unwrap();
-    let mut page = format!(
-        "{NOTICE}\n# Alerts\n\n\
-         Load [alerts.yaml](../../deploy/prometheus/alerts.yaml) into Prometheus to get these alerts. \
-         Each name links to its runbook.\n\n\
-         | Alert | Severity | Fires after | Summary |\n| --- | --- | --- | --- |\n"
-    );
-    for rule in rules.split("- alert: ").skip(1) {
-        let field = |name| rule.lines().find_map(|line| line.trim().strip_prefix(name));
-        let (name, wait) = (rule.lines().next().unwrap(), field("for: ").unwrap_or("0s"));
-        let severity = field("labels: { severity: ").unwrap().trim_end_matches(" }");
-        let summary = field("summary: ").unwrap().trim_matches('"');
-        let summary = summary.replace("{{ $labels.", "`$").replace(" }}", "`");
-        let runbook = format!("runbooks.md#{}", name.to_lowercase());
-        page += &format!("| [{name}]({runbook}) | {severity} | {wait} | {summary} |\n");
-    }
-    assert_current("docs/reference/alerts.md", &page);
 }
 
 #[test]
@@ -149,8 +134,14 @@ fn fields_of<'a>(name: &str, items: &'a Items) -> Vec<&'a Field> {
     item.fields.iter().collect()
 }
 
-/// Describes each field of a struct that is itself a struct.
-fn describe_sections(parent: &str, prefix: &str, items: &Items, page: &mut String) {
+/// Describes each field of a struct that is itself a struct. `titles` has each struct's first section.
+fn describe_sections(
+    parent: &str,
+    prefix: &str,
+    items: &Items,
+    titles: &mut BTreeMap<String, String>,
+    page: &mut String,
+) {
     for section in fields_of(parent, items) {
         let (wrapper, name) = unwrap_type(&section.ty);
         let fields = fields_of(&name, items);
@@ -164,19 +155,20 @@ fn describe_sections(parent: &str, prefix: &str, items: &Items, page: &mut Strin
             _ => format!("[{path}]"),
         };
         *page += &format!("\n## `{title}`\n\n{}\n", documentation(&section.attrs));
-        if name == parent {
-            *page += &format!("Each has the fields of `[{}]`.\n", prefix.trim_end_matches('.'));
+        if let Some(first) = titles.get(&name) {
+            *page += &format!("It has the fields of `{first}`.\n");
             continue;
         }
-        *page += "\n| field | type | if left out | meaning |\n| --- | --- | --- | --- |\n";
+        titles.insert(name.clone(), title);
+        page.push('\n');
         page.extend(fields.into_iter().filter_map(|field| describe_value(field, items)));
-        describe_sections(&name, &format!("{path}."), items, page);
+        describe_sections(&name, &format!("{path}."), items, titles, page);
     }
 }
 
 fn describe_value(field: &Field, items: &Items) -> Option<String> {
     let (wrapper, name) = unwrap_type(&field.ty);
-    let (kind, zero) = match name.as_str() {
+    let kind = match name.as_str() {
         _ if !fields_of(&name, items).is_empty() => return None,
         _ if serde_options(&field.attrs).split(" ,").any(|it| it == "skip") => return None,
         _ if field
@@ -186,21 +178,19 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
         {
             return None;
         }
-        "String" | "Mechanism" => ("text", "empty"),
-        "TopicChoice" => ("text or boolean", "unset"),
-        "PathBuf" => ("path", "empty"),
-        "SecretSource" => ("secret", "unset"),
-        "bool" => ("boolean", "`false`"),
-        "u8" | "u16" | "u32" | "u64" | "usize" => ("integer", "`0`"),
+        "String" | "Mechanism" => "text",
+        "TopicChoice" => "text or boolean",
+        "PathBuf" => "path",
+        "SecretSource" => "secret",
+        "bool" => "boolean",
+        "u8" | "u16" | "u32" | "u64" | "usize" => "integer",
         _ => panic!("say here how a {name} is written in the configuration"),
     };
     let options = serde_options(&field.attrs);
     let default = match options.strip_prefix("default = \"").and_then(|it| it.split_once('"')) {
-        Some((function, _)) => format!("`{}`", number_returned_by(&items[function])),
-        None if wrapper.starts_with("Option") => "unset".into(),
-        None if options.starts_with("default") && !wrapper.is_empty() => "empty".into(),
-        None if options.starts_with("default") => zero.into(),
-        None => "an error".into(),
+        Some((function, _)) => format!(", default {}", number_returned_by(&items[function])),
+        None if wrapper.starts_with("Option") || options.starts_with("default") => String::new(),
+        None => ", required".into(),
     };
     let kind = match wrapper.as_str() {
         "Vec" | "Option<Vec>" => format!("list of {kind}"),
@@ -208,7 +198,7 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
         _ => kind.into(),
     };
     let (name, meaning) = (field.ident.as_ref()?, documentation(&field.attrs));
-    Some(format!("| `{name}` | {kind} | {default} | {meaning} |\n"))
+    Some(format!("- `{name}` ({kind}{default}): {meaning}\n"))
 }
 
 /// `Option<T>` becomes `("Option", "T")`, and `T` becomes `("", "T")`.

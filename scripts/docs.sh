@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 export PYTHONDONTWRITEBYTECODE=1
 fail() { echo "$*" >&2; exit 1; }
-most_words=30000
+most_words=35000
 packages=scripts/docs/requirements.txt
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/ledgerline/docs-$(cksum <$packages | cut -d' ' -f1)
 
@@ -32,8 +32,8 @@ while read -r page; do
   grep -qF "$page" examples/bank/src/lib.rs || fail "Add $page to examples/bank/src/lib.rs, which tests its code."
 done < <(grep -rlE '^```rust(,no_run)?$' docs)
 
-words=$(cat docs/index.md docs/{tutorials,how-to,concepts}/*.md | wc -w)
-((words <= most_words)) || fail "The tutorials, how-to guides and concepts have $words words, and may have $most_words."
+words=$(find docs -name '*.md' -exec cat {} + | wc -w)
+((words <= most_words)) || fail "The manual has $words words, and may have $most_words."
 
 output=$("$tools/bin/mkdocs" build 2>&1) || fail "$output"
-echo "The site is in target/site. Its guides have $words words of at most $most_words."
+echo "The site is in target/site. The manual has $words words of at most $most_words."

@@ -54,3 +54,23 @@ paragraphs. The first tutorial is now in SQL, and each recipe gives its SQL form
 
 The design review asked for one page on replacing a ledger and two on an outside Kafka. There are two and three guides, because error
 messages name those pages, and tests read their commands out of `failover.md` and `start-over.md`.
+
+## The reference for 0.3: from 34,700 words to 14,500
+
+These counts are by `wc -w`, without the benchmarks' page. The reference had escaped the word limit, which now covers all of `docs/`.
+
+| Text | Words before | After | The rest is in |
+| --- | --- | --- | --- |
+| Commands | 9,850 | 1,160 | `--help` |
+| Alerts and runbooks | 3,950 | 1,950 | `alerts.yaml`, and the advice that `status` prints |
+| Configuration | 3,120 | 2,130 | Every field stayed. Lists replaced tables, and a repeated section refers to the first. |
+| Known issues | 2,550 | 640 | [checks/known-bugs](../checks/known-bugs/README.md), which now names every script |
+| Tallyway | 1,210 | 0 | [its folder](../examples/tallyway/README.md) |
+| Edges of Kafka's protocol, the proxy, HTTP, schemas, settings and files | | | READMEs in their crates, mostly word for word |
+
+A first draft came to about 12,500 words by also moving the details of SQL, table files and repeated ids beside the code. Users of those
+features need them, so they came back. Since the page of commands no longer has the flags, a change of flags no longer shows in its diff.
+
+The upgrade steps were checked by comparing the previous release's commands, reference, guides and public Rust items with today's. Every flag and
+metric that had gone had its step. Steps were missing for three new alerts, the room that ids take, a new field of `embedded::Options`, and epochs
+that continue after starting over.

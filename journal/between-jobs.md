@@ -67,3 +67,29 @@ on a warm frame with no guard.
 - **The serial step is about 410 ns,** as estimated from the profile. The guard is a tenth of that, and could ask the sampler while a frame is prepared.
 - **The window keeps whole frames,** though later epochs need only their rows. Those are a quarter of a frame. With epochs of 144,000 events the frames take about 1 GB, all of it fresh memory at first.
 - The number of ranges, the window and the size of an epoch have still not been timed on a quiet machine.
+
+## A second search for cheap gains
+
+**It found none, and no code changed.** The profiles and runs are of e131f614, with a prebuilt RocksDB, on 10 cores of a 32-core Xeon (Emerald Rapids) VM. Other work kept its load at 50 to 165, and it has no
+hardware counters. So no rate means anything, and a difference in CPU of under a tenth cannot be seen. `verify` passed on every run.
+
+### Link-time optimisation
+
+The whole binary was built with thin LTO and one codegen unit. That took 67 minutes of CPU, and 20 by the clock. Figures are the node's µs an event, for an embedded ledger with native topics in a tmpfs.
+
+| | the usual build | thin LTO, one unit |
+| --- | --- | --- |
+| in turns: 4 million wallets, 700,000/s offered for 4 s | 5.86; 6.21; 5.97 | 6.40; 6.11; 6.54 |
+| both at once: 1 million wallets, 300,000/s offered for 7 s, epochs of 40 ms | 6.84; 7.56; 7.20 | 7.39; 7.86; 7.07 |
+
+It was cheaper in two pairs of six, by 2%, and dearer in four, by 4 to 10%. Three more runs of the usual build took 6.22, 5.73 and 5.62. So the release profile stays. Fat LTO, thin LTO with 16 units
+and profile-guided optimisation were not tried.
+
+### What the profiles show
+
+- **Huge pages are in use already.** They held 91 to 93% of the node's memory in three runs, on a kernel that gives them only on request.
+- **Before the first checkpoint, jobs take 86% of the node's CPU,** and the listener 8%. Owners take 15%, Tallyway's parser 6%, `memmove` in jobs 4%, and the guard with its sampler 4%.
+- **A new ledger's first checkpoint goes through RocksDB,** since a table is found to be [mostly inserted into](row-files.md) only when a checkpoint is committed. In one run with 10 million wallets, sorting, ingesting
+  and fetching took 5.4 s of CPU for the first checkpoint, and about 0.7 s for the second. Short runs include that, and a ledger pays it once.
+- **The hub's copies have no one source.** On 4 shards of one replica, `memmove` was 6.5% of the hub's jobs. A third of that was in buffers that grow. Loading frames was 8% of its jobs.
+- **Why an overloaded ledger leaves cores idle is still unknown.** In one run on the shared disk, three of eight slow epochs waited longest for their receipt, for up to 1.2 s. That points at the disk, and was not followed up.

@@ -43,3 +43,18 @@ loading and storing its rows takes 4,000 more. We also guessed that copying a va
 Copying it field by field took 676, 756 and 950 ns, so that was dropped.
 
 Next, unpack events in the hub's parallel step, which has 800 instructions to save. Declare by steps too, as trees take 5,000 there.
+
+## Small changes that did not pay
+
+These were tried on e131f614, and none was committed. Instructions are callgrind's for each event of a round of `--example cost sql`, which declares it once and applies it twice. Times are the medians
+of three alternating runs of 200 rounds, on a Xeon VM with a load of about 130. The third row had its own turns, in which the first took 2,771 to 2,867 and 2,028 to 2,045 ns.
+
+| Change | Instructions | ns to declare | ns to apply |
+| --- | --- | --- | --- |
+| none | 37,765 | 2,678, 2,668, 2,690 | 1,949, 1,961, 1,976 |
+| integers parsed eight digits at a time; patterns without an early exit; a shortcut for keys of one integer | 37,370 | 2,628, 2,641, 2,720 | 1,967, 1,941, 1,979 |
+| those, with a path for stored numbers of up to 56 bits, and keys found inline | 36,731 | 2,695, 2,730, 2,670 | 1,954, 1,978, 1,926 |
+| the first three, with a tag of eight bytes that makes a value 32 bytes long | 37,182 | 2,581, 2,578, 2,609 | 1,957, 1,970, 1,978 |
+
+The best saves about 4% of either step, which would be 1 to 2% of a node's CPU. The wider tag was expected to speed up applying, as a value's odd bytes are now copied in overlapping pieces. It did not.
+Of the 9,000 instructions that apply an event, the steps take 3,500, loading rows 1,700 and storing them 1,200, without the functions that those call. Walking trees takes about 6,000 to declare it.

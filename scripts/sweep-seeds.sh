@@ -12,9 +12,9 @@ first=${BASH_REMATCH[1]} end=${BASH_REMATCH[2]}
 run_seed() {
   # A seed takes one flag of each list, or none if it draws a dash.
   local lists=("reconfigure change-lanes - -" "expiry resends - -" "pages scopes scopes - -" "indexes - -"
-    "outputs -" "timers -" "native -" "builds - -" "liveness - - -" "wrong-clock - - - -" "hub -")
+    "outputs -" "timers -" "native -" "builds - -" "liveness - - -" "wrong-clock - - - -")
   [[ $simulator != *-cluster ]] || lists=("pages scopes - -" "indexes - -" "native -" "small-limits -"
-    "liveness liveness zones backup change-lanes zones,backup zones,change-lanes backup,change-lanes zones,backup,change-lanes change-log change-log,change-lanes -" "hub -")
+    "liveness liveness upgrade zones backup change-lanes zones,backup zones,change-lanes backup,change-lanes zones,backup,change-lanes change-log change-log,change-lanes -")
   local dice flags=() list choices choice output
   dice=$(sha256sum <<<"$1")
   for list in "${lists[@]}"; do

@@ -33,7 +33,7 @@ pub(crate) use self::merge::Merged;
 use crate::exchange::Gather;
 use crate::jobs::Product;
 use crate::shard::Shard;
-use crate::{Stop, Trace};
+use crate::{Setup, Stop, Trace};
 
 /// The shards that hold a partition of any of these outputs, as far as they are on.
 fn holders(layout: &Layout, is_meant: impl Fn(OutputId) -> bool) -> BTreeSet<ShardId> {
@@ -212,12 +212,19 @@ impl Outputs {
         &mut self,
         epoch: Epoch,
         lanes: &mut [LaneState],
-        layout: &Layout,
+        Setup { layout, issuer, .. }: &Setup,
     ) -> Vec<Results> {
         let Some(Duties { stage: Stage::Merged(pieces), .. }) = self.epochs.remove(&epoch) else {
             panic!("an epoch is closed only when its records have left");
         };
         self.done_counts.extend(pieces.iter().map(|piece| (piece.partition, piece.end())));
+        // No piece shows the numbers that a replay skips to reach the end of Kafka's records.
+        for (partition, end) in &issuer.published_ends {
+            if end.epoch == epoch && self.counts.contains_key(partition) {
+                let count = self.done_counts.entry(*partition).or_default();
+                *count = end.count.max(*count);
+            }
+        }
         let is_ahead = planted!("a-checkpoint-counts-later-emits");
         let counts = if is_ahead { &self.counts } else { &self.done_counts };
         for state in lanes {

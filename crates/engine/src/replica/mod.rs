@@ -335,7 +335,7 @@ impl Replica {
         trace.held_back = std::mem::take(&mut self.held_back);
         let (mut lanes, mut results) = batches.close(epoch);
         if let Some(outputs) = &mut self.outputs {
-            results.extend(outputs.close(epoch, &mut lanes, context.layout()));
+            results.extend(outputs.close(epoch, &mut lanes, &context.setup));
         }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);

@@ -7,7 +7,7 @@ use rdkafka::client::DefaultClientContext;
 use serde_json::{Value, json};
 
 use crate::site::{CONFIG, Site, signal};
-use crate::{await_equal_copy, eventually, pay, read};
+use crate::{await_equal_copy, copied_epoch, eventually, export, pay, read};
 
 pub const FEED: &str = "--change-feed accounts";
 /// The partition of the notices to account 1.
@@ -76,6 +76,53 @@ pub fn outlast_changes_of_history(site: &Site) {
         check_that_a_stuck_node_gives_no_empty_page(site);
     }
     site.control_postgres("stop");
+}
+
+/// Has a replay make five notices and ten changes fewer than Kafka holds, and takes a checkpoint before
+/// any other event.
+fn checkpoint_a_shorter_replay(site: &Site) {
+    let shape = "--shards 2 --replicas 1 --log-servers 1 --tune checkpoint_interval_ms=3600000";
+    site.start(&format!("{FEED} {shape}"));
+    pay(site, 0, json!({}));
+    export(site);
+    fs::write(site.path("permit"), "").unwrap();
+    (1..6).for_each(|id| pay(site, id, json!({ "needs_file": site.path("permit") })));
+    place_after(site, 6);
+    let changes = |marker: &Value| marker["value"]["event_count"].as_u64().unwrap();
+    let markers = read(site, "bank.epochs", 0, |all| all.iter().map(changes).sum::<u64>() == 12);
+    let counts = &markers.last().unwrap()["value"]["data_collections"][0]["counts"];
+    for (partition, count) in counts.as_array().unwrap().iter().enumerate() {
+        read(site, "accounts.changes", partition, |all| all.len() == *count);
+    }
+    site.kill_nodes();
+    fs::remove_file(site.path("permit")).unwrap();
+    let accept = format!("results accept-changes {CONFIG}");
+    eventually("no node listens, and the changes are accepted", || site.run(&accept).ok());
+    site.start("");
+    export(site);
+}
+
+pub fn follow_from_the_end_of_a_shorter_replay(site: &Site) {
+    checkpoint_a_shorter_replay(site);
+    site.start_postgres();
+    let loading = site.spawn(&site.sink());
+    eventually("the sink has loaded a snapshot", || copied_epoch(site));
+    drop(loading);
+    // A change beyond the marker that the sink takes next would make it notice wrong counts.
+    (100..110).for_each(|id| pay(site, id, json!({})));
+    let last = export(site);
+    read(site, "bank.epochs", 0, |all| all.iter().any(|marker| marker["value"]["epoch"] == last));
+    let _sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    site.control_postgres("stop");
+}
+
+pub fn restart_at_the_end_of_a_shorter_replay(site: &Site) {
+    checkpoint_a_shorter_replay(site);
+    site.kill_nodes();
+    site.start("");
+    (100..110).for_each(|id| pay(site, id, json!({})));
+    check_that_none_is_skipped_from(site, 6);
 }
 
 fn outlast_replaced_topics(site: &Site) {

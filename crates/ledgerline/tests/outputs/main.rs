@@ -52,6 +52,16 @@ const WAVES: [&[Test]; 4] = [
             Some(1),
             histories::outlast_changes_of_history,
         ),
+        (
+            "the_sink_follows_from_the_end_of_a_shorter_replay",
+            Some(1),
+            histories::follow_from_the_end_of_a_shorter_replay,
+        ),
+        (
+            "a_restart_at_the_end_of_a_shorter_replay_drops_no_record",
+            Some(1),
+            histories::restart_at_the_end_of_a_shorter_replay,
+        ),
         ("embedded_readers_outlast_a_restore", None, histories::outlast_a_restore),
         ("the_sink_touches_only_its_own_tables", None, sink::touch_only_its_own_tables),
         ("the_sink_keeps_what_depends_on_an_index", None, sink::keep_what_depends_on_an_index),

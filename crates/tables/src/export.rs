@@ -71,6 +71,33 @@ pub fn export(
     finish(draft, written)
 }
 
+/// Fails if an export of the newest checkpoint would be refused its folder, which this
+/// creates. It blocks.
+pub fn check_export(
+    application: &Arc<Application>,
+    checkpoint_store: &CheckpointStore,
+    out: &Path,
+    selection: &Selection,
+) -> Result<()> {
+    let manifest = block_on(checkpoint_store.newest_manifest())?;
+    let identity = block_on(checkpoint_store.identity_in(manifest.configuration))?;
+    let application = identity.version_in(application)?;
+    let origin = Origin::of(&identity, &manifest.checkpoint, &[]);
+    let draft = Draft::begin(out)?;
+    let left_out = selection.left_out(application);
+    if let Err(reason) =
+        earlier_export(application, out, (&origin.ledger, manifest.epoch()), &left_out)
+    {
+        draft.withdraw();
+        return Err(reason.context(unwritable(out)));
+    }
+    Ok(())
+}
+
+fn unwritable(out: &Path) -> String {
+    format!("cannot export to {}", out.display())
+}
+
 /// What became of a draft that met no fault.
 enum Written {
     /// It holds this export, which replaces those files of the folder.
@@ -108,13 +135,12 @@ fn write(
         return Ok(Written::Refused(reason));
     }
     let format = selection.format;
-    let (wanted, left_out): (Vec<_>, Vec<_>) =
-        application.primary_tables().partition(|table| selection.includes(table.name()));
-    let left_out = Vec::from_iter(left_out.iter().map(|table| table.name().to_owned()));
+    let wanted = application.primary_tables().filter(|table| selection.includes(table.name()));
+    let wanted = Vec::from_iter(wanted);
+    let left_out = selection.left_out(application);
     // A table that starts at the checkpoint itself has nothing to read.
     let start_of = |id| wanted.iter().all(|table| table.id() != id).then_some(manifest.epoch());
     let plan = block_on(checkpoint_store.plan_by_table(0..SLOTS, start_of, manifest))?;
-    let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     let origin = Origin::of(&identity, &manifest.checkpoint, address);
     let replaced =
         match earlier_export(application, out, (&origin.ledger, manifest.epoch()), &left_out) {

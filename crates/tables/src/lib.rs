@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copy::{checkpoint_to_copy, copy_checkpoint, digest_of_copy};
 pub use self::draft::Draft;
-pub use self::export::{CsvStream, export, export_newest, export_newest_of};
+pub use self::export::{CsvStream, check_export, export, export_newest, export_newest_of};
 pub use self::generate::generate_share;
 pub use self::import::{are_tables_gone, digest_of_tables, import, scan_starting_table};
 pub use self::index::{indexer, try_index};

@@ -35,6 +35,11 @@ impl Selection {
         Ok(())
     }
 
+    pub(super) fn left_out(&self, application: &Application) -> Vec<String> {
+        let names = application.primary_tables().map(TableSchema::name);
+        names.filter(|name| !self.includes(name)).map(String::from).collect()
+    }
+
     pub(super) fn includes(&self, table: &str) -> bool {
         self.tables.is_empty() || self.tables.iter().any(|name| name == table)
     }

@@ -9,6 +9,7 @@ use ledgerline_backup::Backup;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::backup::Restore;
+use ledgerline_tables::check_export;
 use tokio::time::timeout;
 
 use super::from_backup::FromBackup;
@@ -99,8 +100,15 @@ impl Snapshot {
         }
         let config = config.context("pass --config")?;
         if is_final {
-            let (_, identity) = snapshot::open(&application, &config).await?;
+            // Ending cannot be undone, so the export's refusals come first.
+            let (store, identity) = snapshot::open(&application, &config).await?;
             selection.check(identity.version_in(&application)?)?;
+            if let Some(out) = out.clone() {
+                let application = application.clone();
+                let selection = selection.clone();
+                let check = move || check_export(&application, &store, &out, &selection);
+                tokio::task::spawn_blocking(check).await??;
+            }
             snapshot::end_ledger(&application, &config, accept_missing_results).await?;
             println!("The ledger has ended.");
         }

@@ -47,6 +47,24 @@ fn a_ledger_is_replaced_only_once_it_has_ended_and_then_never_runs_again() {
 }
 
 #[test]
+fn a_final_export_that_is_refused_its_folder_leaves_the_ledger_running() {
+    let (site, _log, _node) = running_ledger();
+    site.succeeds("init --config new.toml --from tables");
+    site.succeeds("snapshot export --config new.toml --last-checkpoint --out foreign");
+    site.succeeds("snapshot export --config old.toml --out wider");
+    for (out, refusal) in [
+        ("foreign", "an export of another ledger"),
+        ("tables", "wallets.csv is from no export"),
+        ("wider --tables wallets", "which this one lacks"),
+        ("old.toml/export", "cannot write tables"),
+    ] {
+        site.refuses(&format!("snapshot export --config old.toml --final --out {out}"), refusal);
+        site.transfer(&out.replace(' ', "-"), None);
+    }
+    site.succeeds("snapshot export --config old.toml --final --out wider");
+}
+
+#[test]
 fn a_backup_is_restored_only_with_a_flag_that_names_the_loss() {
     let (site, _log, _node) = running_ledger();
     site.succeeds("snapshot export --config old.toml --out export");

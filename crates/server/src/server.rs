@@ -84,7 +84,9 @@ pub(crate) fn remember_tokens(config: &Config, folder: &Path) -> Result<()> {
     tokens.remember_in(folder)
 }
 
-const PORT_PATIENCE: Duration = Duration::from_secs(5);
+/// A killed process keeps its ports until its memory is freed, which is slow if it was large or the
+/// machine is busy.
+const PORT_PATIENCE: Duration = Duration::from_secs(60);
 const PORT_RETRY: Duration = Duration::from_millis(50);
 
 /// Binds the address of a port for clients.
@@ -105,11 +107,14 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
     if let Some(mistake) = mistake {
         bail!("cannot listen on {address}: {mistake}");
     }
-    // On a busy machine, a process that was killed can take seconds to let go of its port.
-    let (mut bound, deadline) = (bind(address).await, Instant::now() + PORT_PATIENCE);
-    while bound.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::AddrInUse)
-        && Instant::now() < deadline
-    {
+    let is_taken = |error: &std::io::Error| error.kind() == std::io::ErrorKind::AddrInUse;
+    let deadline = Instant::now() + PORT_PATIENCE;
+    let mut bound = bind(address).await;
+    if bound.as_ref().is_err_and(is_taken) {
+        let seconds = PORT_PATIENCE.as_secs();
+        tracing::warn!("{address} is in use; waiting up to {seconds} s for its process to exit");
+    }
+    while bound.as_ref().is_err_and(is_taken) && Instant::now() < deadline {
         sleep(PORT_RETRY).await;
         bound = bind(address).await;
     }

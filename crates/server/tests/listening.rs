@@ -28,3 +28,16 @@ async fn the_unspecified_ipv6_address_takes_both_families() {
         TcpStream::connect(("::1", port)).unwrap();
     }
 }
+
+/// A killed process keeps its ports until the kernel has freed its memory.
+#[tokio::test]
+async fn a_port_is_taken_over_from_a_process_that_is_slow_to_exit() {
+    // No outgoing connection comes from this host, so none takes the port meanwhile.
+    let predecessor = std::net::TcpListener::bind("127.0.0.77:0").unwrap();
+    let address = predecessor.local_addr().unwrap().to_string();
+    let exit = async {
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        drop(predecessor);
+    };
+    tokio::join!(biased; exit, ledgerline_server::listen(&address)).1.unwrap();
+}

@@ -155,10 +155,16 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
             );
         }
     }
-    let Some(Snapshot { rows, mut checksums, .. }) = snapshot else { return Ok(files) };
+    let Some(Snapshot { rows, mut checksums, sql, origin, .. }) = snapshot else {
+        return Ok(files);
+    };
+    let version = origin.and_then(|origin| origin.version);
+    let is_own = sql.as_ref() == application.sql()
+        && version.is_none_or(|version| version == application.version());
     for (table, rows) in rows {
         match files.iter_mut().find(|file| file.table.name() == table) {
             Some(file) => {
+                file.is_own_export = is_own && checksums.contains_key(&table);
                 file.exported = Some((rows, checksums.remove(&table)));
                 file.earlier = file.find_earlier_version(application);
             }
@@ -181,6 +187,8 @@ struct TableFile<'a> {
     bytes: u64,
     /// The number of rows that an export wrote to it, and its checksum if the export has one.
     exported: Option<(u64, Option<String>)>,
+    /// Whether this very version exported it, and nobody has edited it since.
+    is_own_export: bool,
     /// The table in the earlier version that exported it, if that had fewer columns.
     earlier: Option<TableSchema>,
 }
@@ -188,7 +196,7 @@ struct TableFile<'a> {
 impl<'a> TableFile<'a> {
     fn new(folder::Found { table, path, parts }: folder::Found<'a>) -> Self {
         let bytes = parts.iter().map(|part| part.bytes).sum();
-        TableFile { table, path, parts, bytes, exported: None, earlier: None }
+        TableFile { table, path, parts, bytes, exported: None, is_own_export: false, earlier: None }
     }
 
     fn find_earlier_version(&self, application: &Application) -> Option<TableSchema> {
@@ -273,9 +281,7 @@ impl<'a> TableFile<'a> {
     ) -> Result<Vec<State>> {
         let visit = |state: &mut State, row: ReadRow| match &self.earlier {
             // An export holds what its ledger did, and must load whole.
-            None if self.exported.as_ref().is_some_and(|(_, checksum)| checksum.is_some()) => {
-                visit(state, row)
-            }
+            None if self.is_own_export => visit(state, row),
             None => {
                 self.table.check_timer(row.key, row.value).map_err(|error| {
                     self.parts[row.part].mistake(row.number, error.column, error.problem)

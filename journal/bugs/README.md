@@ -448,5 +448,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
-- [The sink never caught up after changed results were accepted](sink-stays-behind-after-accepted-changes.md)
+- [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)
 - [A round with no room spun for ever on a cold row](a-round-without-room-spun-for-ever.md)
+- [After a `deploy`, the retry of an applied event could hear that it had failed](sql-retry-fails-after-a-deploy.md)
+- [Starting over with another file lost the timers that it could not parse](export-brings-unreadable-timers.md)
+- [`snapshot export --final` ended the ledger, and then refused its folder](final-export-ends-before-it-refuses.md)
+- [A restarted node gave up on its port while its predecessor was still exiting](restart-gives-up-on-its-port.md)

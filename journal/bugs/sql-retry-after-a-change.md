@@ -11,6 +11,6 @@ version read a member that the old one ignored. So the other half of the digest 
 Rust, and either half makes a repeat.
 
 **What it costs.** One more pass over the JSON, in streams with `once_per_id`. A retry is still `id_reused` if it differs in an unread
-member, and the version has also begun or ceased to read another of its members. [Defaults may not change](sql-changed-default.md).
+member, and the version has also begun or ceased to read another of its members. [`deploy` refuses that](sql-retry-fails-after-a-deploy.md), and [a changed default](sql-changed-default.md).
 
 **Test.** `a_retry_is_a_repeat_after_the_parameters_have_changed`.

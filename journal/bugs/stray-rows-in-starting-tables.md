@@ -16,4 +16,4 @@ its row is refused. Each timer's event goes through its stream's parser.
 **Test.** `crates/tables/tests/tables/stray_rows.rs`.
 
 The first fix also refused a ledger's own export that held such a timer (`own_export_with_an_old_timer_is_refused`). An
-export that has its checksum now loads whole.
+export that has its checksum now loads whole, [in the version that made it](export-brings-unreadable-timers.md).

@@ -43,7 +43,7 @@ mod value;
 pub use compile::compile;
 pub use declared::{Declared, DeclaredKey, Scope};
 pub use diagnostic::{Diagnostic, DiagnosticCode};
-pub use engine::{application, next_version, stored_version};
+pub use engine::{application, inputs_added_to_ids, next_version, stored_version};
 pub use outcome::{Refusal, Verdict};
 pub use program::{Arguments, Program, Stream};
 pub use rows::{Rows, Scan, Slot};

@@ -72,6 +72,21 @@ pub fn next_version(running: &Application, text: &str) -> Result<Application, Di
     build(link(running.name(), source, program)?.upgrades(running.clone()))
 }
 
+/// The inputs that the `later` text adds to streams that remember ids, each as `STREAM.INPUT`.
+///
+/// The earlier version ignores such a member. If clients send it all the same, a retry has other arguments
+/// than its first event had, and can be taken for a reuse of the id.
+pub fn inputs_added_to_ids(later: &str, earlier: &str) -> Result<Vec<String>, Diagnostic> {
+    let later = compile(later)?;
+    let mut added = Vec::new();
+    for stream in compile(earlier)?.streams.iter().filter(|stream| stream.once_per_id.is_some()) {
+        let Some(kept) = later.stream_named(&stream.name) else { continue };
+        let inputs = versions::added_inputs(&later.streams[kept], stream);
+        added.extend(inputs.map(|input| format!("{}.{}", stream.name, input.name)));
+    }
+    Ok(added)
+}
+
 /// A version as a ledger has stored it. A process compiles each once.
 pub fn stored_version(name: &str, source: &SqlSource) -> Result<&'static Arc<Application>, String> {
     static COMPILED: Mutex<Vec<&Arc<Application>>> = Mutex::new(Vec::new());

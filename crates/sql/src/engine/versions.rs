@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Debug, Write};
 
+use crate::code::Check;
 use crate::diagnostic::{Compiled, mistake, refuse};
-use crate::{Arena, Column, Program, Stream, TableSchema, run};
+use crate::{Arena, Column, Kind, Program, Stream, TableSchema, Type, run};
 
 use super::stored::filler;
 
@@ -51,8 +52,7 @@ pub(super) fn check_follows(later: &Program, earlier: &Program) -> Compiled<()> 
                 mistake!(Incompatible, "keep the partitions and once_per_id of the stream {name}");
             return Err(changed.at(later.lines.streams[found]));
         }
-        let checked = check_retries(kept, stream).and_then(|()| check_timers(kept, stream));
-        checked.map_err(|mistake| mistake.at(later.lines.streams[found]))?;
+        check_inputs(kept, stream).map_err(|mistake| mistake.at(later.lines.streams[found]))?;
     }
     Ok(())
 }
@@ -61,70 +61,90 @@ fn removed(kind: &str, name: &str) -> crate::Diagnostic {
     mistake!(Incompatible, "keep the {kind} {name}, as a version cannot remove or rename one").at(1)
 }
 
-/// Where a later stream has this input, if it has kept its default.
-fn position_of_kept(later: &Stream, input: &Column) -> Option<usize> {
-    let is_kept = |kept: &Column| kept.name == input.name && is_same(&kept.default, &input.default);
-    later.inputs.iter().position(is_kept)
-}
-
-/// An id's digest leaves out the arguments that equal their defaults. An input that was dropped could
-/// return with another default, as only the previous version is known.
-fn check_retries(later: &Stream, earlier: &Stream) -> Compiled<()> {
-    let changed = earlier.inputs.iter().find(|input| position_of_kept(later, input).is_none());
-    if let Some(input) = changed.filter(|_| earlier.once_per_id.is_some()) {
-        refuse!(
-            Incompatible,
-            "keep the input {} of {}, and neither add, change nor remove its DEFAULT, as once_per_id compares retries by it",
-            input.name,
-            earlier.name
-        );
-    }
-    Ok(())
-}
-
-/// The earlier version sets timers until the switch, so it is not enough to try those that are pending.
-fn check_timers(later: &Stream, earlier: &Stream) -> Compiled<()> {
-    if !earlier.has_timers {
-        return Ok(());
-    }
+/// Refuses a stream that might read otherwise an event that the earlier one has taken. Such events come
+/// again as timers, and as retries that `once_per_id` must recognise. The earlier version takes them until
+/// the switch, so it is not enough to try those that are stored.
+fn check_inputs(later: &Stream, earlier: &Stream) -> Compiled<()> {
+    let events = match (earlier.has_timers, earlier.once_per_id) {
+        (true, _) => "timers",
+        (false, Some(_)) => "retries",
+        (false, None) => return Ok(()),
+    };
     let name = &earlier.name;
     // An `ASSERT` refers to an input by its parameter's number.
     let mut has_moved = false;
     for (input, &parameter) in earlier.inputs.iter().zip(&earlier.input_parameters) {
-        let kept = position_of_kept(later, input);
-        let Some(kept) = kept.filter(|&kept| is_same(&later.inputs[kept].ty, &input.ty)) else {
+        // An id's digest leaves out the arguments that equal their defaults. An input that was dropped
+        // could return with another default, as only the previous version is known.
+        let is_kept = |kept: &Column| {
+            kept.name == input.name
+                && is_same(&kept.default, &input.default)
+                && (is_same(&kept.ty, &input.ty)
+                    || !earlier.has_timers && widens(&kept.ty, &input.ty))
+        };
+        let Some(kept) = later.inputs.iter().position(is_kept) else {
             refuse!(
                 Incompatible,
-                "keep the input {} of {name} with its type and DEFAULT, as timers may hold it",
+                "keep the input {} of {name} with its type and DEFAULT, as {events} may hold it",
                 input.name
             );
         };
         has_moved |= later.input_parameters[kept] != parameter;
     }
     let arena = Arena::default();
-    for input in &later.inputs {
+    for input in added_inputs(later, earlier) {
         let default = input.default.as_ref();
-        if earlier.inputs.iter().all(|other| other.name != input.name)
-            && default.is_none_or(|default| run::evaluate(default, &mut [], &arena).is_err())
-        {
+        if default.is_none_or(|default| run::evaluate(default, &mut [], &arena).is_err()) {
             refuse!(
                 Incompatible,
-                "give the new input {} of {name} a valid DEFAULT, as its timers lack it",
+                "give the new input {} of {name} a valid DEFAULT, as its {events} lack it",
                 input.name
             );
         }
     }
     for assertion in &later.assertions {
-        let mut known = earlier.assertions.iter();
-        if has_moved || !known.any(|known| is_same(&known.condition, &assertion.condition)) {
+        if has_moved || !has_condition(&earlier.assertions, assertion) {
             refuse!(
                 Incompatible,
-                "use IF and RAISE in place of the ASSERT of {name} that says \"{}\", as timers might break it",
+                "use IF and RAISE in place of the ASSERT of {name} that says \"{}\", as {events} might break it",
                 assertion.name
             );
         }
     }
     Ok(())
+}
+
+fn has_condition(checks: &[Check], wanted: &Check) -> bool {
+    checks.iter().any(|check| is_same(&check.condition, &wanted.condition))
+}
+
+pub(super) fn added_inputs<'s>(
+    later: &'s Stream,
+    earlier: &'s Stream,
+) -> impl Iterator<Item = &'s Column> {
+    later.inputs.iter().filter(|input| earlier.inputs.iter().all(|old| old.name != input.name))
+}
+
+/// Whether `later` takes all JSON that `earlier` does, and reads it as an equal value.
+fn widens(later: &Type, earlier: &Type) -> bool {
+    // How many digits a number may have before the point, and after it.
+    let digits = |kind: &Kind| match *kind {
+        Kind::Integer => Some((10, 0)),
+        Kind::Bigint => Some((19, 0)),
+        Kind::Numeric(Some((precision, scale))) => Some((precision.saturating_sub(scale), scale)),
+        _ => None,
+    };
+    let [old_checks, new_checks] =
+        [earlier, later].map(|ty| ty.domain.as_ref().map_or(&[][..], |domain| &domain.checks));
+    new_checks.iter().all(|check| has_condition(old_checks, check))
+        && match (&earlier.kind, &later.kind) {
+            (Kind::Array(old), Kind::Array(new)) => widens(new, old),
+            (Kind::Integer, Kind::Bigint) => true,
+            (old, Kind::Numeric(None)) if digits(old).is_some() => true,
+            (old, new @ Kind::Numeric(Some(_))) => (digits(old).zip(digits(new)))
+                .is_some_and(|(old, new)| old.0 <= new.0 && old.1 <= new.1),
+            (old, new) => is_same(old, new),
+        }
 }
 
 fn check_table(later: &TableSchema, earlier: &TableSchema) -> Compiled<()> {

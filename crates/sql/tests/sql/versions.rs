@@ -156,3 +156,62 @@ fn a_stream_that_remembers_ids_keeps_its_inputs_and_their_defaults() {
         assert_eq!(follows("'1 hour'", earlier, later), Ok(()));
     }
 }
+
+#[test]
+fn a_version_is_refused_if_it_could_tell_a_retry_that_it_failed() {
+    let text = |(input, statements): (&str, &str)| {
+        let domains = "CREATE DOMAIN n5_2 AS numeric(5,2); CREATE DOMAIN n5_3 AS numeric(5,3); \
+            CREATE DOMAIN n6_3 AS numeric(6,3); CREATE DOMAIN n11_2 AS numeric(11,2); \
+            CREATE DOMAIN n12_2 AS numeric(12,2); CREATE DOMAIN n19_0 AS numeric(19,0); \
+            CREATE DOMAIN price AS n5_2 CHECK (VALUE > 0); \
+            CREATE DOMAIN total AS n12_2 CHECK (VALUE > 0); ";
+        domains.to_owned() + &with_stream("'1 hour'", (&format!("_id text, {input}"), statements))
+    };
+    let compiled = |version| application("test", &text(version)).unwrap();
+    let retry = |earlier, later, value: &str| {
+        let event = |attempt| format!(r#"{{"id":"a","x":{value},"attempt":{attempt}}}"#);
+        let mut first = Harness::new(compiled(earlier));
+        assert_eq!(first.send("p", event(1))["status"], "applied");
+        let mut changed = Harness::new(compiled(later));
+        changed.load_csv("p_outcomes", &first.to_csv("p_outcomes")).unwrap();
+        changed.send("p", event(2))
+    };
+    let uuid = r#""0000000A-0000-0000-0000-000000000000""#;
+    for (earlier, later, value, reason) in [
+        ("_x text", ("_x numeric", ""), r#""1.50""#, "id_reused"),
+        ("_x numeric", ("_x text", ""), r#""1.50""#, "id_reused"),
+        ("_x text", ("_x uuid", ""), uuid, "id_reused"),
+        ("_x text", ("_x timestamptz", ""), r#""2027-01-08T16:04:05+01:00""#, "id_reused"),
+        ("_x text[]", ("_x numeric[]", ""), r#"["1.50"]"#, "id_reused"),
+        ("_x bigint", ("_x text", ""), "1", "malformed"),
+        ("_x bigint", ("_x integer", ""), "3000000000", "malformed"),
+        ("_x integer", ("_x n11_2", ""), "2000000000", "malformed"),
+        ("_x n5_2", ("_x n5_3", ""), "100", "malformed"),
+        ("_x n5_2", ("_x n19_0", ""), "0.01", "malformed"),
+        ("_x n5_2", ("_x total", ""), "0", "malformed"),
+        ("_x bigint", ("_x bigint, _y bigint", ""), "1", "malformed"),
+        ("_x bigint", ("_x bigint", "ASSERT _x > 1;"), "1", "malformed"),
+    ] {
+        assert_eq!(retry((earlier, ""), later, value)["reason"], reason, "{later:?}");
+        let refused = next_version(&compiled((earlier, "")), &text(later));
+        let refused = refused.err().map(|mistake| mistake.to_string());
+        let is_clear =
+            |said: &String| said.starts_with("3: incompatible") && said.contains("retries");
+        assert!(refused.as_ref().is_some_and(is_clear), "{earlier}, {later:?}: {refused:?}");
+    }
+    for (earlier, later, value) in [
+        ("_x integer", "_x bigint", "-2147483648"),
+        ("_x integer", "_x n12_2", "-2147483640"),
+        ("_x bigint", "_x n19_0", "-9223372036854775800"),
+        ("_x bigint", "_x numeric", "100"),
+        ("_x n5_2", "_x n6_3", r#""-999.90""#),
+        ("_x n5_2", "_x numeric", "0.00"),
+        ("_x integer[]", "_x numeric[]", "[0,10]"),
+        ("_x price", "_x total", "1.5"),
+        ("_x given", "_x text", r#""1.50""#),
+    ] {
+        let answer = retry((earlier, ""), (later, ""), value);
+        assert!(answer["status"] == "applied" && answer["repeat"] == true, "{later}: {answer}");
+        assert!(next_version(&compiled((earlier, "")), &text((later, ""))).is_ok(), "{later}");
+    }
+}

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
+use ledgerline::embedded::{EmbeddedLedger, Options};
+use ledgerline::reconfiguration::activate_version;
 use ledgerline_local::sorted_rows;
 use serde_json::{Value, json};
 
@@ -26,6 +29,8 @@ BEGIN
 END $$;
 CALL ledgerline.stream('pay', partitions => 2, once_per_id => '24 hours');
 CALL ledgerline.stream('enrol');
+CREATE PROCEDURE greet(_guest text) LANGUAGE plpgsql AS $$ BEGIN NULL; END $$;
+CALL ledgerline.stream('greet');
 ";
 
 /// It adds one of everything, in front of what was there.
@@ -164,12 +169,14 @@ fn a_version_that_fails_a_check_changes_nothing() {
     let site = site();
     let (_process, shop) = serve(&site, 0, "shop.sql --dir ledger");
     assert_eq!(pay(&shop, 0), 1);
+    assert_eq!(shop.post("greet", json!({"guest": "cy"}))["status"], "applied");
     for name in ["ada", "bob"] {
         assert_eq!(shop.post("enrol", json!({"name": name}))["status"], "applied");
     }
     for (text, refusal) in [
         (FIRST.replace("total bigint", "total integer"), "bad.sql:2: incompatible: "),
-        (FIRST.replace("_amount bigint", "_amount bigint, _payer text"), "payer is missing"),
+        (FIRST.replace("_amount bigint", "_amount bigint, _payer text"), "retries lack it"),
+        (FIRST.replace("_guest text", "_guest text, _payer text"), "payer is missing"),
         (
             FIRST
                 .replace("(_name text)", "(_name text, _age integer)")
@@ -185,6 +192,107 @@ fn a_version_that_fails_a_check_changes_nothing() {
     assert_eq!(pay(&shop, 1), 1);
     assert!(deploy(&site, "third.sql").unwrap().contains("runs version 2"));
     assert_eq!(pay(&shop, 2), 3);
+}
+
+#[test]
+fn a_stream_that_remembers_ids_gains_an_input_only_if_no_client_sends_it() {
+    let site = site();
+    let (_process, shop) = serve(&site, 0, "shop.sql --dir ledger");
+    let send = |attempt: u32| {
+        let payment = json!({"id": "a", "till": 1, "amount": 1, "note": "rent", "try": attempt});
+        shop.post("pay", payment)
+    };
+    assert_eq!(send(1)["status"], "applied");
+    for name in ["note", "memo"] {
+        let added = format!("OUT _version integer, _{name} text DEFAULT NULL");
+        fs::write(site.path(&format!("{name}.sql")), FIRST.replace("OUT _version integer", &added))
+            .unwrap();
+    }
+    let refusal = deploy(&site, "note.sql");
+    assert_eq!(send(2)["status"], "applied");
+    assert!(refusal.as_ref().is_err_and(|said| said.contains("pay.note")), "{refusal:?}");
+    assert!(deploy(&site, "note.sql --unsent-inputs pay.memo").is_err());
+    for said in ["runs version 2", "runs this version already"] {
+        assert!(deploy(&site, "memo.sql --unsent-inputs pay.memo").unwrap().contains(said));
+    }
+    assert_eq!(send(3)["status"], "applied");
+}
+
+#[test]
+fn another_file_does_not_start_over_from_timers_that_it_cannot_parse() {
+    let site = site();
+    let (process, shop) = serve(&site, 0, "shop.sql --dir ledger");
+    assert_eq!(shop.post("enrol", json!({"name": "ada"}))["status"], "applied");
+    site.succeeds(&format!("snapshot export --config {CONFIG} --final --out export"));
+    drop(process);
+    fs::write(site.path("renamed.sql"), FIRST.replace("_name", "_member")).unwrap();
+    let start_over = "--dir new --from export --tables-only";
+    let refusal = site.run(&format!("serve renamed.sql --listen 127.0.0.1:0 {start_over}"));
+    assert!(refusal.as_ref().is_err_and(|said| said.contains("enrol can't parse")), "{refusal:?}");
+    fs::write(site.path("edited.sql"), FIRST.replace("300 days", "30 days")).unwrap();
+    let (_process, shop) = serve(&site, 1, &format!("edited.sql {start_over}"));
+    assert_eq!(shop.get("/v1/tables/enrol_timers/rows/ada")["name"], "ada");
+}
+
+/// A timer of `ring` has as many keys as its `count`, once the loop goes that far.
+const ALARMS: &str = "
+CREATE TABLE rung (n integer PRIMARY KEY);
+CREATE PROCEDURE ring(_count integer) LANGUAGE plpgsql AS $$
+BEGIN
+    FOR i IN 1..1 LOOP INSERT INTO rung VALUES (i); END LOOP;
+END $$;
+CREATE PROCEDURE arm(_count integer, OUT _version integer) LANGUAGE plpgsql AS $$
+BEGIN
+    CALL ledgerline.set_timer('ring', 'alarm', now() + interval '300 days', ROW(_count));
+    _version := 1;
+END $$;
+CALL ledgerline.stream('ring');
+CALL ledgerline.stream('arm');
+";
+
+/// The node runs in this process, as only its own executable may activate a version.
+#[test]
+fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    let first = Arc::new(ledgerline_sql::application("alarms", ALARMS).unwrap());
+    let text = ALARMS.replace("1..1", "1.._count").replace("_version := 1", "_version := 2");
+    let second = Arc::new(ledgerline_sql::next_version(&first, &text).unwrap());
+    let options = Options {
+        dir: site.path("ledger"),
+        listen: Some(format!("127.0.0.1:{}", site.ports.base())),
+        memory_mib: Some(512),
+        ..Options::default()
+    };
+    let ledger = runtime.block_on(EmbeddedLedger::open(first, &options)).unwrap();
+    let (address, config) = (ledger.address().to_string(), ledger.config().clone());
+    let story = move || {
+        let alarms = Bank::at(address);
+        let arm = |count: u32| alarms.post("arm", json!({"count": count}))["version"].clone();
+        let activate = |progress: &dyn Fn(&str)| {
+            let activation = activate_version(&second, &config, Default::default(), progress);
+            tokio::runtime::Runtime::new().unwrap().block_on(activation)
+        };
+        assert_eq!(arm(20_000), 1);
+        let refusal = format!("{:#}", activate(&|_| ()).unwrap_err());
+        assert!(refusal.contains("the timer `alarm` of ring"), "{refusal}");
+
+        assert_eq!(arm(2), 1);
+        let armed_by = OnceLock::new();
+        // This line comes after the command's last look at the timers, and before its approval.
+        let arm_late = |line: &str| {
+            if line.starts_with("changing from") {
+                std::thread::scope(|threads| _ = threads.spawn(|| armed_by.set(arm(20_000))));
+            }
+        };
+        assert_eq!(activate(&arm_late).unwrap(), Some(2));
+        assert_eq!(armed_by.get(), Some(&json!(1)));
+        assert_eq!(arm(2), 2);
+    };
+    let (story, mut outcome) = (runtime.spawn_blocking(story), None);
+    let ran = runtime.block_on(ledger.run(async { outcome = Some(story.await) }));
+    runtime.shutdown_background();
+    ran.unwrap();
+    outcome.unwrap().unwrap();
 }
 
 #[test]

@@ -177,6 +177,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An event that overflowed the stack by a little passed its trial](stack-overflow-passes-its-trial.md)
 - [A stall added minutes to the ledger's time, so rows expired early](stall-expires-rows-early.md)
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
+- [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
 
 ## In the tests and checkers
 

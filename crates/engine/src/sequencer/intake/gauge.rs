@@ -50,6 +50,8 @@ pub(super) struct Gauge {
     span_work: u64,
     /// Whether heavy flows have taken all that they might in this span.
     pub was_used_up: bool,
+    /// Whether they were left out of a batch in it for lack of memory. Its rate then says nothing of the window.
+    pub was_shut_out: bool,
 }
 
 impl Gauge {
@@ -75,6 +77,10 @@ impl Gauge {
         self.span_work += work;
         let span = now - self.span_began_at;
         if span < SPAN {
+            return;
+        }
+        if std::mem::take(&mut self.was_shut_out) {
+            (self.span_began_at, self.span_work, self.was_used_up) = (now, 0, false);
             return;
         }
         let (window, was_used_up) = (self.window(), std::mem::take(&mut self.was_used_up));

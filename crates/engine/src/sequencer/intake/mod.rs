@@ -219,7 +219,7 @@ impl Intakes {
         let mut shares = std::mem::take(&mut self.shares);
         shares.begin_batch(context.now);
         if !turn.takes_floods {
-            shares.spare = 0;
+            shares.shut_out_heavy();
         } else if context.settings().publishes || self.firings.backlog().events > shares.window() {
             // Those have no window, so holding other flows back would only give them more room.
             shares.spare = usize::MAX;

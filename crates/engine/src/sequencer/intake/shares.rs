@@ -152,6 +152,12 @@ impl Shares {
         self.spare = window.saturating_sub(self.in_flight()).min(paced.max(1) as u64) as usize;
     }
 
+    /// Leaves heavy flows out of the batch that is being cut, whatever their window.
+    pub fn shut_out_heavy(&mut self) {
+        self.spare = 0;
+        self.gauge.was_shut_out |= self.heavy_from.is_some();
+    }
+
     pub fn end_batch(&mut self) {
         self.gauge.was_used_up |= self.spare == 0 && self.heavy_from.is_some();
         self.under_way.push_back(std::mem::take(&mut self.taken));
@@ -267,6 +273,8 @@ mod tests {
         /// What the heavy flow sends, and what it has waiting.
         offered_per_ms: usize,
         backlog: usize,
+        /// Whether a checkpoint is overdue, so that what room is left is for light flows.
+        is_nearly_full: bool,
     }
 
     impl Model {
@@ -282,6 +290,7 @@ mod tests {
                 busy_until,
                 offered_per_ms: 10 * events_per_ms,
                 backlog: 0,
+                is_nearly_full: false,
             }
         }
 
@@ -313,6 +322,9 @@ mod tests {
         fn cut(&mut self) -> usize {
             let (shares, now, mut events) = (&mut self.shares, self.now, 0);
             shares.begin_batch(now);
+            if self.is_nearly_full {
+                shares.shut_out_heavy();
+            }
             let batch = self.events_per_ms;
             while events < BATCH_EVENTS.min(40 * batch)
                 && self.backlog >= batch
@@ -405,6 +417,17 @@ mod tests {
         let later = model.now + 3_000 * MS;
         model.shares.handle_done(epoch, (later - began_at, 0), later);
         assert!(model.shares.window() >= before * 3 / 4);
+    }
+
+    #[test]
+    fn a_flood_that_was_shut_out_comes_back_to_the_window_that_it_had() {
+        let mut model = Model::new(1_000);
+        model.flood(3, light_here);
+        model.is_nearly_full = true;
+        assert_eq!(model.flood(3, light_here).0, 0);
+        model.is_nearly_full = false;
+        let (percent, longest) = model.flood(1, light_here);
+        assert!(percent >= 90 && longest < 80 * MS, "{percent}% and {longest:?}");
     }
 
     #[test]

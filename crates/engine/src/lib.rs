@@ -24,6 +24,7 @@
 extern crate ledgerline_planted;
 
 mod builds;
+mod bursts;
 mod context;
 mod covered;
 mod exchange;

@@ -135,7 +135,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
-- [log-servers-fixed-costs](log-servers-fixed-costs.md): one writer of receipts, fewer threads, and one fsync for all lanes.
+- [log-servers-fixed-costs](log-servers-fixed-costs.md): one writer of receipts, fewer threads, one fsync for all lanes, fewer lanes, and one epoch for a burst.
 - [raft-libraries](raft-libraries.md): two bugs of the pinned Raft libraries, and a verdict on each of their later fixes.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 

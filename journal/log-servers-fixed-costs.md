@@ -42,3 +42,46 @@ a lane writes to its own log until that is durable. Four lanes' appends are spre
 Cutting the next batch *when* the receipt is ready would halve the appends at no cost in time, but ties the length of an epoch to its latency.
 
 **What is left.** An append is still about seven messages, and each lane has two appends an epoch. Fewer lanes remove more than anything here. An fsync sleeps four or five times, as raft-log's files grow with each write. Overwriting a file in place should need fewer.
+
+## Fewer lanes, and one epoch for a burst
+
+**The problem.** At 600,000 events/s the log servers took 4.0 µs an event, [against 3.3 at `b4edeaf4`](runs/the-hub-alone.md), and over a core even at 2,000/s.
+
+**The method.** 2 shards × 2 with native topics and 100,000 wallets, on eight cores of a 32-core VM at load averages of 60 to 140, with real-time priority (`chrt -r 1`). `epoch_interval_ms = 3`, as `local up` sets
+on 32 free cores. Builds ran in turn, three times each for 3 or 4 s, with every epoch's stages logged, and `verify` passed on all. **600,000/s does not fit on eight cores, and was not measured.** Others shared the disk,
+where an epoch took from 3 to 38 ms to be answered, so the tables are from tmpfs. CPU is in cores, for all processes of a role.
+
+**Why it grew.** At an equal 200 epochs a second, `e131f614` takes about 8% more than `b4edeaf4` (the second table). The profile is as flat as before, and we did not find which addition costs that. The rest is probably more epochs:
+the interval follows a quarter of the rows' round trip, where it followed half. That is read from the code, and seen only in one run on disk at 180,000/s, with 194 epochs a second against 160.
+
+**Where 15 ms go at 2,000/s,** on disk with four lanes. `bench` holds an event for 5 ms on average, so no ledger can show it a median of 5. It then sends a request to each node. The first began an epoch, and the others
+missed that by about 0.3 ms, and waited 3 ms for a second. So 100 bursts made 190 epochs. An epoch was logged after 3.2 ms, had run after 4.9 and was answered after 7.7. No other timer was in the way.
+
+| 2,000/s | log servers | nodes | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `e131f614`, four lanes | 1.25, 1.20, 1.18 | 2.19, 2.10, 2.04 | 12.6, 11.8, 12.1 | 23, 21, 22 |
+| two lanes alone | 0.80, 0.83, 0.83 | 1.71, 1.76, 1.78 | 10.0, 11.5, 10.9 | 18, 25, 19 |
+| bursts gathered alone | 0.95, 0.73, 0.76 | 1.78, 1.46, 1.50 | 13.4, 9.5, 10.1 | 22, 17, 18 |
+| **both** | 0.66, 0.53, 0.73 | 1.45, 1.28, 1.59 | 12.9, 9.9, 14.1 | 31, 19, 44 |
+
+| 150,000/s | log servers, µs an event | nodes, µs an event | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `e131f614`, four lanes | 8.7, 8.4, 8.6 | 29.0, 27.8, 28.4 | 17.9, 16.4, 17.9 | 28, 26, 29 |
+| two lanes alone | 6.0, 6.2, 6.5 | 25.5, 25.8, 26.2 | 17.9, 18.9, 19.7 | 28, 30, 29 |
+| bursts gathered alone | 7.8, 7.9, 8.0 | 27.3, 27.6, 27.8 | 18.7, 16.5, 17.5 | 29, 26, 27 |
+| **both** | 5.3, 4.9, 5.7 | 24.3, 23.6, 25.4 | 20.5, 18.4, 26.0 | 29, 31, 65 |
+| a second series: `b4edeaf4` | 7.5, 7.7, 8.1 | 27.9, 28.6, 29.2 | 18.0, 18.2, 22.8 | 27, 28, 54 |
+| `e131f614` | 8.6, 8.2, 8.5 | 28.8, 27.7, 28.4 | 17.3, 16.1, 19.6 | 28, 25, 41 |
+| **both** | 4.4, 4.6, 4.5 | 22.1, 22.8, 22.5 | 16.1, 17.0, 16.5 | 24, 29, 22 |
+
+On disk at 150,000/s, `b4edeaf4` took 7.9, 8.1 and 8.2 µs, `e131f614` 6.7, 8.2 and 8.2, and both changes 6.2, 5.7 and 6.0. So they save CPU in every run, and **no gain in latency is shown.**
+
+**Lanes.** A new `local up` cluster with native topics has one for each shard, from two to four. Offered 700,000/s at load averages over 200, two lanes finished 524,000, 483,000 and 449,000/s, and four 359,000, 488,000
+and 477,000. Eight cores were the limit there. On more, an epoch's 32,768 events may be, or a batch's single job for its answers. A resize keeps the lanes, so a third shard serves no clients unless `--lanes` rises too.
+A configuration file's default stays at eight, though that took 1.84 cores against 0.77 for two in one run at 2,000/s. A file without `lanes` describes existing ledgers too, and `init` and `doctor` would refuse it.
+
+**Bursts.** If the last burst had stragglers within 1 ms, the next waits three times as long as they took, up to 1 ms. Fixed waits of 0.3, 0.6 and 1 ms left 151, 109 and 97 epochs a second, and this rule 98.
+It helps only a producer that sends to all nodes at once, as `bench`'s own does. **With librdkafka it changed nothing:** 320 epochs a second and 1.25 cores either way. A lone node does not wait, as that was not measured.
+The first version let each new burst put the lane's batch off. A sibling then never finds that batch overdue, so only a lane with nothing queued waits.
+
+**Dropped: an interval of half an epoch's whole time.** At 180,000/s on disk, with epochs of 18 to 22 ms, it saved a sixth of the log servers' CPU and took the median from 30 ms to 38.

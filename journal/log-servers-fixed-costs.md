@@ -55,7 +55,8 @@ where an epoch took from 3 to 38 ms to be answered, so the tables are from tmpfs
 the interval follows a quarter of the rows' round trip, where it followed half. That is read from the code, and seen only in one run on disk at 180,000/s, with 194 epochs a second against 160.
 
 **Where 15 ms go at 2,000/s,** on disk with four lanes. `bench` holds an event for 5 ms on average, so no ledger can show it a median of 5. It then sends a request to each node. The first began an epoch, and the others
-missed that by about 0.3 ms, and waited 3 ms for a second. So 100 bursts made 190 epochs. An epoch was logged after 3.2 ms, had run after 4.9 and was answered after 7.7. No other timer was in the way.
+missed that by under 1 ms, and waited 3 ms for a second. So 100 bursts made 190 epochs. An epoch was logged after 3.2 ms, had run after 4.9 and was answered after 7.7.
+The way back to the client was not traced, and `bench` fetches from a node at most every 5 ms.
 
 | 2,000/s | log servers | nodes | p50, ms | p99, ms |
 | --- | --- | --- | --- | --- |

@@ -34,7 +34,7 @@ fn random_epochs_equal_the_serial_run(site: &Site, traffic: &Traffic, dice: &mut
 #[test]
 fn a_cluster_that_is_resized_and_destroyed_under_load_goes_on_in_other_layouts() {
     let (site, traffic, mut dice) = (Site::new(), Traffic::new(), StdRng::seed_from_u64(1));
-    site.up("old", &format!("--brokers 0 --no-s3 --lanes 4 --from tables {SMALL} {KEYS_STAY}"));
+    site.up("old", &format!("--brokers 0 --no-s3 --from tables {SMALL} {KEYS_STAY}"));
     let follower = site.follow("old", "backup");
     traffic.during(&site.url("old"), || {
         traffic.await_more(200);

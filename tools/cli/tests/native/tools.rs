@@ -15,7 +15,7 @@ fn verified(site: &Site) -> String {
 
 #[test]
 fn a_secured_cluster_without_java_is_loaded_resized_restarted_and_verified() {
-    let site = Site::generated().with_cluster("--secure --shards 1 --lanes 4");
+    let site = Site::generated().with_cluster("--secure --shards 1");
     let listing = json(&site.read("ledger/cluster.json"));
     assert_eq!(
         (listing["kafka"].as_str(), listing["s3"].as_str()),

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 const DEFAULT_PORT_BASE: u16 = 19_092;
 const DEFAULT_LOG_SERVERS: u16 = 3;
-const DEFAULT_LANES: u16 = 4;
 const NO_PORTS: &str = "there are no more free ports";
 
 /// The flags that shape a cluster. On an existing folder, each may be left out.
@@ -35,7 +34,7 @@ pub struct ShapeFlags {
     /// How many log servers hold the order log: 3 or more, or 1 with no second copy [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
     log_servers: Option<u16>,
-    /// How many lanes the order log has [default: 4, or with native topics one a shard, from 2 to 4]
+    /// How many lanes the order log has [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     lanes: Option<u16>,
     /// Deals the nodes and log servers out to so many zones, named `a`, `b` and so on [default: none]
@@ -179,20 +178,16 @@ impl ShapeFlags {
     /// The shape of a new cluster, on ports that are free now. Ports that it chose itself come with
     /// a reservation, which keeps another `local up` off them until the servers listen.
     pub fn new_shape(&self) -> Result<(Shape, Option<Ports>)> {
-        let shards = self.shards.unwrap_or(2);
-        let serves_topics = self.brokers == Some(0) && !self.no_topics;
-        // Each lane costs the log servers two appends an epoch. A shard needs one to serve clients.
-        let lanes = if serves_topics { shards.clamp(2, DEFAULT_LANES) } else { DEFAULT_LANES };
         let mut shape = Shape {
-            shards,
+            shards: self.shards.unwrap_or(2),
             replicas: self.replicas.unwrap_or(2),
             brokers: self.brokers.unwrap_or(3),
             log_servers: 0,
-            lanes: self.lanes.unwrap_or(lanes),
+            lanes: self.lanes.unwrap_or(4),
             zones: self.zones,
             unsynced_sources: self.unsynced_sources,
             secure: self.secure,
-            serves_topics,
+            serves_topics: self.brokers == Some(0) && !self.no_topics,
             no_s3: self.no_s3,
             kafka_ports: BTreeMap::new(),
             port_base: 0,

@@ -12,7 +12,6 @@ use ledgerline_protocol::{
 use ledgerline_release::Format;
 
 use crate::builds::Builds;
-use crate::bursts::Bursts;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
 use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
@@ -55,7 +54,6 @@ pub(crate) struct Context {
     /// As [`Trace::skipped_bytes`].
     pub skipped_bytes: u64,
     pub builds: Builds,
-    pub bursts: Bursts,
     pub outputs: VecDeque<Output>,
     /// Gathered for each gateway, so that one message carries many.
     pub post_replies: BTreeMap<NodeId, Vec<PostReply>>,

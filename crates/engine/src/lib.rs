@@ -24,7 +24,6 @@
 extern crate ledgerline_planted;
 
 mod builds;
-mod bursts;
 mod context;
 mod covered;
 mod exchange;

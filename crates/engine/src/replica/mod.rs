@@ -107,7 +107,6 @@ impl Replica {
             window_widened_to: Epoch(0),
             settling_is_urgent_until: done,
             skipped_bytes: 0,
-            bursts: Default::default(),
             last: None,
             configuration_is_over: false,
             open: Default::default(),

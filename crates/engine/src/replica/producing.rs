@@ -60,10 +60,7 @@ impl Replica {
         match message {
             Message::Produce(copies) => {
                 // Whatever enters the order log is replayed for ever, so it must be sound.
-                for copy in copies.iter() {
-                    if !copy.is_sound(context.layout()) {
-                        continue;
-                    }
+                for copy in copies.iter().filter(|it| it.is_sound(context.layout())) {
                     let lane = find(&mut self.lanes, context.layout().lane_of(copy.partition));
                     if let Some(lane) = lane {
                         let intakes = &mut lane.sequencer.intakes;

@@ -353,13 +353,12 @@ impl Sequencer {
             return None;
         }
         let (turn, intakes) = (self.turn(head, pace, context), self.intakes.all());
-        let due = intakes.iter().filter(|intake| intake.is_due(&turn, context));
-        let wanted_at = match due.map(|intake| intake.gathers_until()).min() {
-            Some(until) => until.max(context.now),
+        let wanted_at = match intakes.iter().any(|it| it.is_due(&turn, context)) {
+            true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
-            None if !self.under_way.is_empty() => return None,
-            None => {
+            false if !self.under_way.is_empty() => return None,
+            false => {
                 let needs_time = intakes.iter().any(|it| it.needs_time(&turn, context));
                 let tick_at = needs_time.then_some(context.begun_at + TICK);
                 self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?

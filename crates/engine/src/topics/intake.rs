@@ -37,8 +37,6 @@ pub(crate) struct ProducedIntake {
     pub replies: BTreeMap<NodeId, Vec<ProduceReply>>,
     queues: Queues,
     held: Held,
-    /// When the [burst](crate::bursts) of the oldest queued copy should have arrived.
-    gathers_until: Duration,
     /// Whether a sibling has put off a batch whose schemas this replica has, since this one last cut.
     can_serve_better: bool,
     /// The copies in each batch under way, oldest first.
@@ -59,7 +57,7 @@ struct Judged {
 
 impl ProducedIntake {
     /// Queues a copy if there is room. Its gateway inquires after one that is dropped.
-    pub fn push(&mut self, copy: Produced, shares: &mut Shares, context: &mut Context) {
+    pub fn push(&mut self, copy: Produced, shares: &mut Shares, context: &Context) {
         let is_judged = self.verdicts.contains_key(&(copy.ticket, copy.attempt));
         let is_held = self.held.queues.has(copy.ticket, copy.attempt);
         let flow = Flow::Producer(copy.stamp.producer);
@@ -68,11 +66,6 @@ impl ProducedIntake {
         if !is_judged && !is_held && !self.answer_repeat(&copy) && has_room {
             shares.note_arrival(flow, copy.stamp.count as usize, context.now);
             shares.note_partition(flow, copy.partition);
-            let complete_at = context.bursts.note_arrival(context.now);
-            // If later bursts put off a batch that is due, a sibling would never find it overdue.
-            if self.queues.size.bytes == 0 && context.layout().all_nodes().nth(1).is_some() {
-                self.gathers_until = complete_at;
-            }
             self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
         }
     }
@@ -291,10 +284,6 @@ impl ProducedIntake {
 impl Intake for ProducedIntake {
     fn is_due(&self, turn: &Turn, _: &Context) -> bool {
         turn.takes_sources && (self.queues.size.bytes > 0 || self.can_serve_better)
-    }
-
-    fn gathers_until(&self) -> Duration {
-        self.gathers_until
     }
 
     /// A producer's batch is never split, so the last may take more than the room that is left.

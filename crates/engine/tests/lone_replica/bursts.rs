@@ -1,4 +1,4 @@
-//! How a node cuts what producers send all at once.
+//! How a lone node cuts what producers send all at once.
 
 use std::time::Duration;
 
@@ -87,39 +87,4 @@ fn a_batch_that_is_withdrawn_while_it_waits_for_its_epoch_is_not_logged() {
     step(Some(Input::WithdrawProduced(vec![2])), 100);
     step(None, 200);
     assert_eq!(logged, [0, 1]);
-}
-
-/// A replica of two gets a pair of requests 200 µs apart every `period_ms`, for 60 ms, and hears nothing from its
-/// sibling or the log. Gives how many requests each of its batches has, and at which millisecond it was cut.
-fn cut_of_pairs(replica: u8, period_ms: u64) -> Vec<(usize, u64)> {
-    let mut bench = Bench::new(1, &[], |setup| {
-        setup.layout.replicas = 2;
-        setup.node.replica = replica;
-    });
-    bench.order(0, Boundary::None, &[]);
-    let (mut numbers, mut batches) = (0.., Vec::new());
-    for micros in (0..60_000).step_by(100) {
-        let now = Duration::from_micros(100_000 + micros);
-        if matches!(micros % (1_000 * period_ms), 0 | 200) {
-            let request = produced(numbers.next().unwrap());
-            bench.replica.handle(Input::Produce(vec![request]), now);
-        }
-        while let Some(output) = bench.replica.poll(now) {
-            if let Output::Log(LogCommand::Append { batch, .. }) = output {
-                let batch = Batch::decode(1, &batch).unwrap().unwrap();
-                batches.push((batch.produced().len(), micros / 1_000));
-            }
-        }
-    }
-    batches
-}
-
-#[test]
-fn requests_that_keep_coming_together_share_an_epoch() {
-    assert_eq!(cut_of_pairs(0, 20), [(1, 0), (1, 10), (2, 20), (2, 40)]);
-}
-
-#[test]
-fn bursts_do_not_keep_a_replica_from_taking_a_silent_siblings_lane() {
-    assert_eq!(cut_of_pairs(1, 4).first().map(|&(_, at_ms)| at_ms), Some(25));
 }

@@ -46,11 +46,6 @@ pub(crate) trait Intake {
     /// Whether it has something that calls for a batch.
     fn is_due(&self, turn: &Turn, context: &Context) -> bool;
 
-    /// Until when more is likely to come, which is worth waiting for before an epoch is begun.
-    fn gathers_until(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// Adds to the batch after those under way, and takes what it adds out of the draft's room. It is
     /// called for every batch that this replica cuts.
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context);

@@ -47,6 +47,9 @@ Cutting the next batch *when* the receipt is ready would halve the appends at no
 
 **The problem.** At 600,000 events/s the log servers took 4.0 µs an event, [against 3.3 at `b4edeaf4`](runs/the-hub-alone.md), and over a core even at 2,000/s.
 
+**Neither change below was kept.** The bursts are in 397a65c6, and the lanes in 147bcb31. Gathering bursts helped only our own load generator, and no latency. Two lanes by default would have lowered only a
+local cluster's figures, left a resized one with shards that serve no clients, and changed the shape of most tests. The sizing guide recommends fewer lanes instead, and the regression stands.
+
 **The method.** 2 shards × 2 with native topics and 100,000 wallets, on eight cores of a 32-core VM at load averages of 60 to 140, with real-time priority (`chrt -r 1`). `epoch_interval_ms = 3`, as `local up` sets
 on 32 free cores. Builds ran in turn, three times each for 3 or 4 s, with every epoch's stages logged, and `verify` passed on all. **600,000/s does not fit on eight cores, and was not measured.** Others shared the disk,
 where an epoch took from 3 to 38 ms to be answered, so the tables are from tmpfs. CPU is in cores, for all processes of a role.
@@ -77,7 +80,7 @@ The way back to the client was not traced, and `bench` fetches from a node at mo
 
 On disk at 150,000/s, `b4edeaf4` took 7.9, 8.1 and 8.2 µs, `e131f614` 6.7, 8.2 and 8.2, and both changes 6.2, 5.7 and 6.0. So they save CPU in every run, and **no gain in latency is shown.**
 
-**Lanes.** A new `local up` cluster with native topics has one for each shard, from two to four. Offered 700,000/s at load averages over 200, two lanes finished 524,000, 483,000 and 449,000/s, and four 359,000, 488,000
+**Lanes.** A new `local up` cluster with native topics got one for each shard, from two to four. Offered 700,000/s at load averages over 200, two lanes finished 524,000, 483,000 and 449,000/s, and four 359,000, 488,000
 and 477,000. Eight cores were the limit there. On more, an epoch's 32,768 events may be, or a batch's single job for its answers. A resize keeps the lanes, so a third shard serves no clients unless `--lanes` rises too.
 A configuration file's default stays at eight, though that took 1.84 cores against 0.77 for two in one run at 2,000/s. A file without `lanes` describes existing ledgers too, and `init` and `doctor` would refuse it.
 

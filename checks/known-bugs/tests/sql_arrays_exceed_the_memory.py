@@ -1,0 +1,31 @@
+"""Small SQL events that append to an array in a loop take the process more than 25% over `memory_mib`.
+
+Each thread keeps the values that its last event made, and nothing counts those. The control's arrays are short.
+"""
+
+import json
+import re
+from pathlib import Path
+
+from rig import IS_CONTROL, PORT, Rig, fetch_json, need, verdict
+
+MEMORY_MIB = 512
+APPLICATION = """
+CREATE PROCEDURE gather(_items bigint[], OUT _count integer) LANGUAGE plpgsql AS $$
+DECLARE gathered bigint[] := '{}'; item bigint;
+BEGIN
+    FOREACH item IN ARRAY _items LOOP gathered := array_append(gathered, item); END LOOP;
+    _count := cardinality(gathered);
+END $$;
+CALL ledgerline.stream('gather');
+"""
+
+with Rig() as rig:
+    (file := rig.dir / "lists.sql").write_text(APPLICATION)
+    process = rig.serve(file, memory_mib=MEMORY_MIB)
+    event = json.dumps({"items": list(range(40 if IS_CONTROL else 4000))})
+    for _ in range(8):
+        result = fetch_json(PORT, "/v1/streams/gather/events", event)
+        need(result["status"] == "applied", result)
+    peak_mib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0]) >> 10
+    verdict(peak_mib > 1.25 * MEMORY_MIB, f"the process took {peak_mib} MiB, with memory_mib = {MEMORY_MIB}")

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::StrBytes;
-use tokio::net::TcpStream;
+use ledgerline_security::Socket;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, interval, timeout};
 
@@ -72,11 +74,29 @@ pub(super) async fn serve(
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     let host = text(proxy.settings.host.clone().unwrap_or_else(|| reached.to_string()));
+    let mut unanswered = socket.as_fd().try_clone_to_owned().ok();
     let socket = timeout(STRANGER_PATIENCE, proxy.settings.acceptor.secure(socket)).await??;
+    let session = Session::new(proxy, home, host);
+    let outcome = converse(session, socket, earlier_pauses, &mut unanswered).await;
+    // franz-go retries a reset for ever. If its first request is met by an orderly close for a minute, it
+    // takes that for a mistake in its settings, and fails every event.
+    if let Some(socket) = unanswered.filter(|_| outcome.is_err()) {
+        TcpSocket::from_std_stream(socket.into()).set_zero_linger()?;
+    }
+    outcome
+}
+
+/// `unanswered` is a second handle of the socket, which is dropped at the first response.
+async fn converse(
+    mut session: Session,
+    socket: Socket,
+    earlier_pauses: u64,
+    unanswered: &mut Option<OwnedFd>,
+) -> io::Result<()> {
+    let proxy = session.proxy.clone();
     let needs_login = proxy.settings.token.is_some();
     let mut client = frames(socket, if needs_login { MOST_LOGIN_BYTES } else { MOST_FRAME_BYTES });
     let (room, mut routes) = (Arc::new(Semaphore::new(ROOM_BYTES)), proxy.routes.subscribe());
-    let mut session = Session::new(proxy.clone(), home, host);
     let (mut looks, mut used_at) = (interval(STRANGER_PATIENCE / 2), Instant::now());
     let (mut held, mut is_stranger) = (None::<Bytes>, needs_login);
     // As at a node, the client may long have sent elsewhere what has lain in its socket.
@@ -107,6 +127,7 @@ pub(super) async fn serve(
                         is_stranger = false;
                         client.codec_mut().set_max_frame_length(MOST_FRAME_BYTES);
                     }
+                    *unanswered = None;
                     timeout(TRANSFER_PATIENCE, client.send(response)).await??;
                 }
                 None => session.handle_end()?,

@@ -6,6 +6,7 @@ mod librdkafka;
 mod memory_ledger;
 mod port;
 mod programs;
+mod proxy;
 mod stage;
 mod stock;
 mod tools;

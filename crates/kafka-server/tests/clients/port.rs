@@ -17,7 +17,7 @@ use crate::stage::{PATIENCE, Stage, wait_until};
 const MEMORY_BYTES: usize = 16 << 20;
 /// The port closes a silent stranger's socket after this long in any case.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
-const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
+pub const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
 /// Produce in version 3, with acks=all, to partition 0 of `payments`.
 const HEAD: &[u8] =
     b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";

@@ -63,6 +63,47 @@ failed. We found that by reading, and the fix redrew the seeds. So the evidence 
 **Not built: passing on which peers a node hears.** It would stop metadata from flapping while two zones part. But a client
 inside one of those zones would then be sent to the other for good, where today half of its answers are right.
 
+## Two zones part under load
+
+On separate machines at 600,000 events/s, the shards with a replica in each of the parted zones waited 0.4 to 5.6 s. The simulator had
+shown at most 459 ms, because its light load left each lane idle between batches.
+
+A gateway reaches only one of those replicas, so each holds batches that the other lacks, and both append. The loser can cut a batch that
+might count only once it has read the winner's, and by then the winner's next is under way. So it wins only when the winner's pipeline runs
+empty. `simulate-cluster --waits --busy-split` keeps the pipelines full, with 24 producers and fsyncs of 15 ms.
+
+| option | verdict |
+| --- | --- |
+| The winner yields when it sees a loser's batch (reasoned) | It serves every kind of request. But each turn drains the lane's pipeline, and every epoch of the ledger waits for that lane. |
+| Name an unheard node while some peer's beat says that it misses none (reasoned) | It steadies the metadata, but both replicas still have clients. It also strands a client inside either zone, as above. |
+| **The winner takes the produced batches out of the loser's skipped records** | The log carries what the mesh cannot, for one more round. No byte changes, nor any rule for taking over. |
+
+These are the longest waits in ms, for seeds 0 to 3. The last two rows had the simulator's constants changed by hand.
+
+| producers, fsync, time between events | before | after |
+| --- | --- | --- |
+| 24, 15 ms, 7 ms | 5,292, 5,251, 5,282, 6,259 | 201, 210, 197, 205 |
+| 24, 8 ms, 3 ms | 2,503, 190, 5,270, 4,850 | 171, 174, 423, 185 |
+| 6, 8 ms, 7 ms | 2,097, 878, 270, 1,604 | 143, 153, 161, 161 |
+
+Seeds 4 to 19 of the first row then took 193 to 230 ms. The metadata still flaps, so that was not the cause here. We have not repeated the run on separate machines.
+
+An adopted copy is like one that the mesh has delivered late, and the sequences judge it as any other. But its gateway cannot
+[withdraw](stalls-and-idempotent-producers.md) it. So a replica adopts nothing in a replay or from a batch that is over a second behind the lane's time, and drops what it has not
+logged within a second. That keeps it within a stall's first 2 s, whose batches could never be withdrawn. While siblings hear each other, nothing is adopted.
+
+**What is left.** The log omits a batch's schema ids, so streams with a registry are not served this way. Nor are posted events, reads and groups' calls.
+Those still need their replica to win the lane.
+
+## Not cured: a replica that lags a little
+
+In the same run, a replica on a starved host got its lane's batches 100 to 370 ms late for seconds. It was mostly under the 250 ms at which it sends its
+clients to its sibling, and they waited 1.3 to 2.5 s. We did not find what multiplies the lag. A guess is that the host also served its clients more slowly than
+they sent. The simulator's threads take no time, so it would not show that.
+
+One option is to count the ticks at which a replica is 100 ms behind, and leave the metadata when most of the last second's were. On busy
+hosts that would move clients more often, so it needs a run on separate machines.
+
 ## A lossy zone
 
 The ledger itself hardly notices, as payloads have two senders and the log a quorum elsewhere. The waits are on the clients'

@@ -147,6 +147,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The Java client said `NotApplied` of an event that was applied](java-client-says-not-applied.md)
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
+- [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
 - [Four connections with the `read` token had every post refused](readers-starve-the-writers.md)
 - [A large read that was refused could cost a large post a 504](refused-read-takes-the-posts-share.md)
 - [A stranger without a certificate deposed the order log's leaders](strangers-force-elections.md)
@@ -176,6 +177,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After a short stall of a broker, results waited for the checkpoint store](short-stall-made-results-need-the-store.md)
 - [An event that overflowed the stack by a little passed its trial](stack-overflow-passes-its-trial.md)
 - [A stall added minutes to the ledger's time, so rows expired early](stall-expires-rows-early.md)
+- [While two zones were parted, one replica's producers waited for the whole split](parted-replicas-duel.md)
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
 - [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
 

@@ -71,6 +71,9 @@ struct Arguments {
     /// seed picks. No event may wait longer than 500 ms.
     #[arg(long, conflicts_with_all = ["flawed", "liveness", "backup", "change_log", "change_lanes"])]
     waits: bool,
+    /// With --waits, parts two zones under a load at which every lane always has batches under way.
+    #[arg(long, requires = "waits", conflicts_with = "upgrade")]
+    busy_split: bool,
     /// Rolls the machines to a made-up next release, back and forward again, and finishes the upgrade.
     /// With --waits, that is the planned change.
     #[arg(long, conflicts_with_all = ["flawed", "liveness", "change_log"])]

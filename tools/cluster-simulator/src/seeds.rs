@@ -87,6 +87,7 @@ impl Run {
         command.args(arguments.slow_clocks.then_some("--slow-clocks"));
         command.args(arguments.zones.then_some("--zones"));
         command.args(arguments.waits.then_some("--waits"));
+        command.args(arguments.busy_split.then_some("--busy-split"));
         command.args(arguments.upgrade.then_some("--upgrade"));
         command.env(TRACE_VARIABLE, if arguments.trace || first.is_some() { "1" } else { "0" });
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));

@@ -159,6 +159,11 @@ fn no_event_waits_half_a_second_while_a_zone_link_or_process_is_dead_slow_or_cut
 }
 
 #[test]
+fn no_event_waits_half_a_second_while_two_zones_part_and_every_lane_is_busy() {
+    expect_paths(&simulate(&["0..4", "--waits", "--busy-split"]), &["loads timed"], 4);
+}
+
+#[test]
 fn every_promise_holds_while_two_releases_are_mixed_under_faults_and_the_upgrade_is_finished() {
     let text = simulate(&["0..40", "--upgrade"]);
     expect_paths(&text, &["upgrades finished"], 40);

@@ -21,6 +21,7 @@ use crate::sequencer::clock::{Clock, IDLE_STEP};
 use crate::sequencer::head::Head;
 use crate::sequencer::intake::{Intake, Intakes, MOST_READS, Ordered, Room, Turn, work_of};
 use crate::sequencer::leadership::Leadership;
+use crate::topics::intake::ADOPTED_PATIENCE;
 use crate::{Awaited, LogCommand};
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
@@ -196,6 +197,20 @@ impl Sequencer {
         let had_room = had_room && !shares.is_holding();
         let ordered = Ordered { batch, is_ours: ours.is_some(), had_room };
         self.intakes.all_mut().into_iter().for_each(|it| it.handle_ordered(ordered, head, context));
+    }
+
+    /// A sibling that is not heard may have clients whose batches reach only it. It cannot win the lane
+    /// while this replica has batches under way, so this one takes them out of its losing batch.
+    pub(crate) fn handle_skipped(&mut self, batch: &Batch, head: &Head, context: &Context) {
+        let header = &batch.header;
+        let is_current = (header.configuration, header.lane)
+            == (context.setup.configuration, self.lane)
+            && head.epoch <= header.epoch.plus(context.epochs_in_flight())
+            && head.state.time <= header.time.plus(ADOPTED_PATIENCE);
+        if is_current && self.leadership.has_beaten_unheard(header.leading_replica, context) {
+            let Intakes { produced, shares, .. } = &mut self.intakes;
+            produced.adopt(self.lane, batch.produced(), shares, context);
+        }
     }
 
     pub(crate) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {

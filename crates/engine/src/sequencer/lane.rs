@@ -144,7 +144,13 @@ impl Lane {
                     self.check_runs(&batch, context.layout())?;
                     self.accept(batch, batches, context);
                 }
-                Some(_) => context.skipped_bytes += record.len() as u64,
+                Some(batch) => {
+                    context.skipped_bytes += record.len() as u64;
+                    // What a replay finds may have been withdrawn long ago.
+                    if self.reached_end {
+                        self.sequencer.handle_skipped(&batch, &self.head, context);
+                    }
+                }
                 None => {}
             }
         }

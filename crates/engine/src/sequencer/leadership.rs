@@ -26,6 +26,8 @@ const PATIENCE_WITH_SILENCE: u32 = 8;
 const GRUDGE: u32 = 80;
 /// After so many batches of siblings without one announcement, the link between them is down.
 const UNANNOUNCED_BATCHES: u32 = 8;
+/// So it is if a sibling appends, though none has announced for this many times the allowed silence.
+const UNHEARD_AFTER: u32 = 4;
 
 pub(crate) struct Leadership {
     /// The replica whose batch counted last.
@@ -47,6 +49,8 @@ pub(crate) struct Leadership {
     doubted_at: Duration,
     /// How many batches of siblings have counted since any of them was last heard.
     unannounced: u32,
+    /// When that was.
+    heard_at: Duration,
 }
 
 impl Leadership {
@@ -64,6 +68,7 @@ impl Leadership {
             log_delay: Duration::ZERO,
             doubted_at: context.now,
             unannounced: 0,
+            heard_at: context.now,
         }
     }
 
@@ -91,6 +96,13 @@ impl Leadership {
         self.unannounced >= UNANNOUNCED_BATCHES
     }
 
+    /// Whether this replica's batch counted last, and the author of one that did not is an unheard sibling.
+    pub fn has_beaten_unheard(&self, author: u8, context: &Context) -> bool {
+        let this = context.setup.node.replica;
+        let silence = context.settings().takeover_after * UNHEARD_AFTER;
+        self.replica == this && author != this && self.heard_at + silence <= context.now
+    }
+
     /// Since when the log has owed the next announced batch. Batches wait behind one another.
     fn owed_since(&self) -> Option<Duration> {
         self.announced.front().map(|&(_, at)| at.max(self.ordered_at))
@@ -103,6 +115,7 @@ impl Leadership {
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
         self.unannounced = 0;
+        self.heard_at = context.now;
         // A replica that is cut off from the log announces for ever. So an announcement may end a
         // silence only if it also starts the wait for the log.
         let epoch = epoch.min(context.window_end());

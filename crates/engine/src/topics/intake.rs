@@ -9,7 +9,7 @@ use ledgerline_protocol::topics::{
     Moment, PartitionId, ProduceReply, Produced, ProducerRoom, Sequences, TopicBatch,
     TopicsSection, Verdict,
 };
-use ledgerline_protocol::{Epoch, LaneState, NodeId, Partition, Position, Ticket};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, NodeId, Partition, Position, Ticket};
 
 use super::held::Held;
 use super::queues::{Queued, Queues};
@@ -21,6 +21,9 @@ use crate::sequencer::intake::{Draft, Flow, Intake, Ordered, Room, Shares, Turn}
 /// A copy is dropped once it has waited between one and two of these. That is far less than the time
 /// after which its producer may be forgotten, and its first batch taken a second time.
 const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
+/// A gateway cannot withdraw a copy that was [adopted](ProducedIntake::adopt), so that must not outwait a
+/// stall. It is dropped after this long, and comes again if it is still wanted.
+pub(crate) const ADOPTED_PATIENCE: Duration = Duration::from_secs(1);
 /// How many verdicts are remembered, for copies that come after the log has brought them, and for
 /// gateways that have missed a reply. A forgotten one costs only a repeat in the log.
 const REMEMBERED_VERDICTS: usize = 16_384;
@@ -41,6 +44,8 @@ pub(crate) struct ProducedIntake {
     can_serve_better: bool,
     /// The copies in each batch under way, oldest first.
     under_way: VecDeque<Vec<Queued>>,
+    /// The copies that were lately [adopted](Self::adopt), each with its attempt and time, oldest first.
+    adopted: VecDeque<(Ticket, u32, Duration)>,
     /// The batches that are judged and not yet final, oldest first.
     unsure: VecDeque<Judged>,
     verdicts: BTreeMap<(Ticket, u32), (Epoch, Verdict)>,
@@ -67,6 +72,33 @@ impl ProducedIntake {
             shares.note_arrival(flow, copy.stamp.count as usize, context.now);
             shares.note_partition(flow, copy.partition);
             self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
+        }
+    }
+
+    /// Queues the copies in a sibling's batch that did not count, as if their gateways had sent them here.
+    pub fn adopt(
+        &mut self,
+        lane: LaneId,
+        copies: &[Produced],
+        shares: &mut Shares,
+        context: &Context,
+    ) {
+        let under_way = self.copies_under_way();
+        for copy @ &Produced { ticket, attempt, partition, .. } in copies {
+            let layout = context.layout();
+            // The log leaves out the schema ids that the gate needs. And if this node's own copy is
+            // missing here, it has been withdrawn.
+            let is_fit = copy.is_sound(layout)
+                && layout.lane_of(partition) == lane
+                && !layout.uses_registry(partition.stream)
+                && ticket.node != context.setup.node;
+            let is_here =
+                self.queues.has(ticket, attempt) || under_way.contains(&(ticket, attempt));
+            if is_fit && !is_here {
+                self.push(copy.clone(), shares, context);
+                let is_queued = self.queues.has(ticket, attempt);
+                self.adopted.extend(is_queued.then_some((ticket, attempt, context.now)));
+            }
         }
     }
 
@@ -116,8 +148,7 @@ impl ProducedIntake {
         last_final: Epoch,
         context: &Context,
     ) {
-        let under_way = self.under_way.iter().flatten().map(|it| (it.copy.ticket, it.copy.attempt));
-        let under_way = BTreeSet::from_iter(under_way);
+        let under_way = self.copies_under_way();
         let has_room = self.bytes() < Shares::room_of_any(context.settings().post_buffer_bytes);
         for (number, attempt) in copies {
             let copy = (Ticket { node, number }, attempt);
@@ -276,6 +307,12 @@ impl ProducedIntake {
         ProducerRoom::of(used_bytes, context.settings().producers_bytes)
     }
 
+    /// Their tickets and attempts.
+    fn copies_under_way(&self) -> BTreeSet<(Ticket, u32)> {
+        let copies = self.under_way.iter().flatten().map(|queued| &queued.copy);
+        copies.map(|copy| (copy.ticket, copy.attempt)).collect()
+    }
+
     fn bytes(&self) -> usize {
         self.queues.size.bytes + self.held.queues.size.bytes
     }
@@ -349,6 +386,13 @@ impl Intake for ProducedIntake {
         // The gateways' inquiries wake the replica for this.
         if self.held.until.is_some_and(|until| until <= context.now) {
             self.wake(context.now);
+        }
+        while let Some((ticket, attempt, _)) =
+            self.adopted.pop_front_if(|(_, _, at)| *at + ADOPTED_PATIENCE <= context.now)
+        {
+            if !self.verdicts.contains_key(&(ticket, attempt)) {
+                self.withdraw(ticket.node, vec![ticket.number]);
+            }
         }
         if self.swept_at + QUEUE_PATIENCE <= context.now {
             self.swept_at = context.now;

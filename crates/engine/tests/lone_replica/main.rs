@@ -15,6 +15,7 @@ mod spills;
 mod state_syncs;
 mod successors;
 mod timers;
+mod unheard_siblings;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};

@@ -105,7 +105,7 @@ impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
         if arguments.waits {
-            scenario = waits::scenario(seed, scenario);
+            scenario = waits::scenario(seed, arguments.busy_split, scenario);
         }
         scenario.workload.has_pages = arguments.pages;
         if arguments.indexes {

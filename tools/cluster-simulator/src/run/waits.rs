@@ -20,6 +20,10 @@ use super::{operator, steady_client, world};
 
 const LONGEST_WAIT: Duration = millis(500);
 const PARTITIONS: u32 = 6;
+/// The client has one request under way for each partition, so it takes this many to keep lanes busy.
+const BUSY_PARTITIONS: u32 = 24;
+/// With such syncs, a batch is in the log only after the next has been cut.
+const BUSY_SYNC: Duration = millis(15);
 const WARM_UP: Duration = millis(1_000);
 /// For how long a fault lasts. Every timeout that could end it early is shorter.
 const SPAN: Duration = millis(5_000);
@@ -53,6 +57,8 @@ pub enum Mishap {
     FlappingZone,
     /// Two zones cannot reach each other, and all else can reach both.
     ZonesPart,
+    /// The same, while every lane has several batches under way. Only `--busy-split` picks it.
+    BusyZonesPart,
     /// A log server and then a node are stopped and started.
     Restarts,
     /// The ledger gets a fourth shard.
@@ -87,9 +93,10 @@ impl Mishap {
 }
 
 /// Seeds take the mishaps in turn. Of the drawn scenario only the workload stays.
-pub fn scenario(seed: u64, drawn: Scenario) -> Scenario {
+pub fn scenario(seed: u64, is_busy_split: bool, drawn: Scenario) -> Scenario {
     let mishap = Mishap::ALL[seed as usize % Mishap::ALL.len()];
     let mishap = if drawn.upgrades { Mishap::Upgrade } else { mishap };
+    let mishap = if is_busy_split { Mishap::BusyZonesPart } else { mishap };
     let first = Shape { shards: 3, replicas: 2, version: 1, lanes: None, balances: false };
     let next = match mishap {
         Mishap::Resize => Some(Shape { shards: 4, ..first }),
@@ -111,7 +118,7 @@ pub fn scenario(seed: u64, drawn: Scenario) -> Scenario {
         brokers: 0,
         has_native_topics: true,
         may_stall: true,
-        partitions: vec![PARTITIONS],
+        partitions: vec![if is_busy_split { BUSY_PARTITIONS } else { PARTITIONS }],
         tunings: vec![tuning],
         idempotency_window: millis(120_000),
         lifetime: None,
@@ -134,6 +141,11 @@ pub fn scenario(seed: u64, drawn: Scenario) -> Scenario {
 
 pub async fn time(scenario: &'static Scenario, mishap: Mishap) {
     reach("the log servers' start", async || log_servers_left(&[]).await).await;
+    if mishap == Mishap::BusyZonesPart {
+        for id in ids(&those(|role| matches!(role, Role::LogServer(_)))) {
+            os::with_machine(id, |machine| machine.sync_delay = BUSY_SYNC);
+        }
+    }
     let mut began_at = Duration::ZERO;
     let course = async {
         sleep(2 * WARM_UP).await;
@@ -145,7 +157,8 @@ pub async fn time(scenario: &'static Scenario, mishap: Mishap) {
     };
     // An upgrade restarts every process three times.
     let longest_run = LONGEST_RUN * if mishap == Mishap::Upgrade { 3 } else { 1 };
-    let Ok(mut waits) = timeout(longest_run, steady_client::run(PARTITIONS, course)).await else {
+    let load = steady_client::run(scenario.partitions[0], course);
+    let Ok(mut waits) = timeout(longest_run, load).await else {
         let evidence = format!("{mishap:?} has left events unanswered{}", describe().await);
         return world(|world| world.fail(Promise::Progress, evidence));
     };
@@ -215,7 +228,9 @@ async fn befall(scenario: &'static Scenario, mishap: Mishap) {
             return lose(0);
         }
         Mishap::FlappingZone => return repeat((300, 700), || silence(&in_zone(zone))).await,
-        Mishap::ZonesPart => part(ids(&in_zone(zone)), ids(&in_zone(zone + 1))),
+        Mishap::ZonesPart | Mishap::BusyZonesPart => {
+            part(ids(&in_zone(zone)), ids(&in_zone(zone + 1)))
+        }
         Mishap::Restarts => {
             for index in [log_server, node] {
                 let remedy = world(|world| world.ask_to_stop(index));

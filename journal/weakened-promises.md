@@ -1,7 +1,7 @@
 # The promises that 0.2.0 weakened
 
 A model compared the documents of 1421f433 with the requirements, with each other, and with
-[an older list of promises](../checks/independent/PROMISES.md). It found 14 exceptions to the requirements, 21
+[an older list of promises](runs/older-promises.md). It found 14 exceptions to the requirements, 21
 contradictions, and 33 promises that were weakened or dropped. This is what came of each.
 
 *Kept* means that the system was changed and keeps the promise. *Stays* means that we know no fix, for the reason

@@ -1,4 +1,4 @@
-"""Judges a record. Each check keeps promises of PROMISES.md, and yields what breaks it."""
+"""Judges a record. Each check keeps promises of promises.tsv, and yields what breaks it."""
 
 import json
 from bisect import bisect_left, bisect_right

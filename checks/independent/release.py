@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
+OLDER_LIST = HERE.parents[1] / "journal/runs/older-promises.md"
 PLAN = tomllib.loads((HERE / "release.toml").read_text())
 BINARIES, PATIENCE_S = ("ledgerline", "cards", "desk", "ledgerline-fuzz"), 1200
 HELD, BROKE, NOT_CHECKED = "held", "BROKE", "not checked"
@@ -32,7 +33,7 @@ class Outcome(NamedTuple):
 
 def read_promises() -> dict[str, list[str]]:
     """The cells of each promise's row, by its id. The rows L are conditions, and no promises."""
-    rows = re.findall(r"^\| (?!L)([A-Z]+\d+) \| (.*) \|$", (HERE / "PROMISES.md").read_text(), re.MULTILINE)
+    rows = re.findall(r"^\| (?!L)([A-Z]+\d+) \| (.*) \|$", OLDER_LIST.read_text(), re.MULTILINE)
     return {name: cells.split(" | ") for name, cells in rows}
 
 
@@ -44,7 +45,7 @@ def ids(text: str) -> set[str]:
     spans = re.findall(r"([A-Z]+)(\d+)(?:-\1(\d+))?", text)
     named = {f"{letters}{number}" for letters, first, last in spans for number in range(int(first), int(last or first) + 1)}
     if unknown := named - PROMISES.keys():
-        raise ValueError(f"PROMISES.md lacks {sorted(unknown)}")
+        raise ValueError(f"{OLDER_LIST.name} lacks {sorted(unknown)}")
     return named
 
 

@@ -5,7 +5,7 @@ These are the runs behind [the guarantees](../../docs/concepts/guarantees.md), f
 
 ## The check repeated on 0b8b00b
 
-Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) on the last code, with the prebuilt RocksDB and the mended Kafka 4.2.2.
+Someone who wrote none of the ledger checked [the promises](older-promises.md) on the last code, with the prebuilt RocksDB and the mended Kafka 4.2.2.
 Seven runs at a time had 13 minutes on a 32-core VM, half of them beside the full test suite, at load averages of 75 to 575. Of 54 planned runs, 29 began.
 **No run got a wrong answer. In one, five sends that a producer took for delivered are not in Kafka, and two failed over stalls beside a sidelined broker.** Of the 115 promises, 82 held, 15 are broken and 18 were not checked.
 
@@ -35,7 +35,7 @@ Seven runs at a time had 13 minutes on a 32-core VM, half of them beside the ful
 
 ## The check repeated on 8a69512
 
-Someone who wrote none of the ledger checked all of [the promises](../../checks/independent/PROMISES.md), beginning with the 47 that the check below had not reached. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
+Someone who wrote none of the ledger checked all of [the promises](older-promises.md), beginning with the 47 that the check below had not reached. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
 Four runs at a time had 12 cores of a 32-core VM, which they shared with builds, at load averages of 35 to 280.
 **No run showed a loss or a wrong answer. One found a stall, when a broker is sidelined while no node runs.** Of the 115 promises, 100 held and 15 are broken, and none went unchecked.
 
@@ -92,7 +92,7 @@ These are the broken promises. All but the last row are known issues of that com
 
 ## The check repeated on b3a0765
 
-Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) once more, with new seeds and with steps that aim at receipts, witnesses, leader epochs and a damaged store.
+Someone who wrote none of the ledger checked [the promises](older-promises.md) once more, with new seeds and with steps that aim at receipts, witnesses, leader epochs and a damaged store.
 The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2. Rows marked * ran on 1143edc, a little earlier. The runs shared a 32-core VM with the full test suite, at load averages of 60 to 480, and had to make room for it, so this check is narrower than the last.
 **No run lost an event or got a wrong answer. One failed over a node that took 116 s to start.**
 
@@ -127,7 +127,7 @@ The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2. Rows marked * ra
 
 ## The check repeated on 9a852df
 
-Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and with steps that had never run. The ledger had the prebuilt RocksDB
+Someone who wrote none of the ledger checked [the promises](older-promises.md) again, with new seeds and with steps that had never run. The ledger had the prebuilt RocksDB
 and the mended Kafka 4.2.2. Four runs at a time shared a 32-core VM with other work, at load averages of 130 to 580.
 **One attack got a wrong answer, a twin stopped the trimming of the log, and two folders are made without a sync.** No run with power cuts lost an event.
 
@@ -176,7 +176,7 @@ and the mended Kafka 4.2.2. Four runs at a time shared a 32-core VM with other w
 
 ## The check repeated on f6e7d81
 
-Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds, beginning with what the check below had not reached. The ledger had the prebuilt RocksDB
+Someone who wrote none of the ledger checked [the promises](older-promises.md) again, with new seeds, beginning with what the check below had not reached. The ledger had the prebuilt RocksDB
 and the mended Kafka 4.2.2. Four runs at a time, and briefly six, shared a 32-core VM with other work, at load averages of up to 190.
 **One attack got a wrong answer, and the wait for a dead witness breaks D11 and D12.** D35 now holds.
 
@@ -216,7 +216,7 @@ and the mended Kafka 4.2.2. Four runs at a time, and briefly six, shared a 32-co
 
 ## The check repeated on b53184c
 
-Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and new combinations of faults. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
+Someone who wrote none of the ledger checked [the promises](older-promises.md) again, with new seeds and new combinations of faults. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
 Three runs at a time shared a 32-core VM with builds and other tests, at load averages of 250 to 470. The first three got only about three cores between them.
 **No run showed a loss or a wrong answer, but three were never judged. D35 was still broken, and D46 is broken on Kafka 4.2.2.**
 
@@ -262,7 +262,7 @@ These attacked the fixes that earlier attacks had led to, on the same commit.
 
 ## With real power cuts, after the fixes
 
-Someone who wrote none of the ledger repeated the check of [the promises](../../checks/independent/PROMISES.md) with new seeds. The ledger was cef569c with the prebuilt RocksDB and the mended Kafka 4.2.2.
+Someone who wrote none of the ledger repeated the check of [the promises](older-promises.md) with new seeds. The ledger was cef569c with the prebuilt RocksDB and the mended Kafka 4.2.2.
 Every node, log server, broker and the S3 server was a process of its own. Up to six runs at a time shared a 32-core VM with builds and other tests, at load averages of 30 to 190.
 **No run showed a loss or a wrong answer, and the empty and old broker disks now pass. One node stopped over a damaged disk, and D35 is still broken.**
 
@@ -306,7 +306,7 @@ Every node, log server, broker and the S3 server was a process of its own. Up to
 
 ## With real power cuts, before the fixes
 
-Someone who wrote none of the ledger read [the list of promises](../../checks/independent/PROMISES.md) against the documents, added A1 to A9, and repeated the check with new seeds.
+Someone who wrote none of the ledger read [the list of promises](older-promises.md) against the documents, added A1 to A9, and repeated the check with new seeds.
 The ledger was 61cd04c with the prebuilt RocksDB, unless a row names another. Every node, log server, broker and the S3 server was a process of its own. Up to four runs at a time shared 4 cores of a
 VM that also ran builds and other tests, at load averages of 80 to 480. **One run lost acknowledged events, by a known bug. One found a request that gets the wrong refusal.**
 

@@ -31,7 +31,7 @@ Both passed at a load of 40, the second with 2.4. At 7256479c all 262 passed at 
 ## Independent tests, by models
 
 Three tests of 7256479c checked the records of about 1.9 million events. They found no lost event and no wrong result, and eight other bugs. Of
-[461 promises](../../checks/independent/promises-0.2.tsv), 162 held, 5 broke and 294 were not checked. No such test has ever checked 144 of them.
+[461 promises](promises-0.2.tsv), 162 held, 5 broke and 294 were not checked. No such test has ever checked 144 of them.
 Five tests of the fixes found 24 faults in or beside them. Most are fixed, and the rest are known issues.
 
 Four of the first test's fault runs were repeated on 322588fe. Two passed, with 282,717 events. The other two had no verdict on availability, as their

@@ -27,7 +27,7 @@ python3 examples/cards/measure.py target/release/cards --pending 200000 --burst 
 
 ## Independent tests, by models
 
-Three tests of fa7081c8 found 17 bugs, and checked the records of about 390,000 events. [Of 461 promises](../../checks/independent/promises-0.2.tsv), 117 held, 19 were broken and 325 were not checked.
+Three tests of fa7081c8 found 17 bugs, and checked the records of about 390,000 events. [Of 461 promises](promises-0.2.tsv), 117 held, 19 were broken and 325 were not checked.
 Tests of the fixes showed 14 faults in or beside them. The fixes of memory were read, but not run, by such a test.
 
 ## Failed runs

@@ -1,6 +1,6 @@
 # An independent check of native topics
 
-The promises are N1 to N15 of [the list](../../checks/independent/PROMISES.md#native-topics). The runs used a lightly optimised build, on four cores of a machine with a load of 80 to 270. So the waits are no benchmark.
+The promises are N1 to N15 of [the list](older-promises.md#native-topics). The runs used a lightly optimised build, on four cores of a machine with a load of 80 to 270. So the waits are no benchmark.
 
 ## What broke
 

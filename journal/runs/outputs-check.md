@@ -1,6 +1,6 @@
 # The independent check of outputs, the change feed and timers
 
-These had been tested only by their authors, and never under real power cuts. [PROMISES.md](../../checks/independent/PROMISES.md#outputs-and-time) lists what they promise, and `outputs.py` checks it.
+These had been tested only by their authors, and never under real power cuts. [The list](older-promises.md#outputs-and-time) lists what they promise, and `outputs.py` checks it.
 All runs were on six cores of an overloaded machine, so they say nothing of speed.
 
 ## What was found

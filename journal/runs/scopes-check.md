@@ -1,6 +1,6 @@
 # The independent check of scopes and indexes
 
-A reader who had written none of these features listed [their promises](../../checks/independent/PROMISES.md#scopes-and-indexes), and checked them with `scopes.py`.
+A reader who had written none of these features listed [their promises](older-promises.md#scopes-and-indexes), and checked them with `scopes.py`.
 Neither `cards` nor `tpcc` reports what it read, or has an index on rows that expire. So the check has an application of its own, `tools/desk`. Its author had read the indexes' source.
 
 ## What it found

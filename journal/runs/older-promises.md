@@ -1,7 +1,9 @@
-# What Ledgerline promises
+# An older list of promises
+
+[The current list](../../checks/independent/promises.tsv) has other ids. `release.py` still reads this one, since its rows name the judges.
 
 This lists what the project's requirements (B) and its documents (D and A) promised at commit 61cd04c, about safety and about progress. It was written from those alone.
-The list is frozen: a promise that is weakened in the documents is still broken. [The fault runs](../../journal/runs/fault-runs.md) say what later checks found.
+The list is frozen: a promise that is weakened in the documents is still broken. [The fault runs](fault-runs.md) say what later checks found.
 
 - **How it is checked.** A plain name is a step of `cluster.py`, and a *judge* is a function of `checks.py` or `posted_checks.py`. Names with `@`, and the targets `node`, `shard`, `nodes`, `log`,
   `log-majority`, `logs`, `ledger`, `store`, `kafka` and `everything`, are steps of `power_cuts.py`. *By hand* means that no program here checks it, and *another application* is [`tools/fuzz`](../../tools/fuzz).
@@ -9,8 +11,8 @@ The list is frozen: a promise that is weakened in the documents is still broken.
   Only the nearest promises are marked for each bug. Most of those also break B6, B10 or B12.
 
 At 61cd04c, 48 of the 106 promises B and D were broken, 50 held and 8 were not checked.
-[At 8a69512](../../journal/runs/fault-runs.md#the-check-repeated-on-8a69512), all 115 were checked, with the nine A. Open bugs broke B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46, D70 and D77, and the other 100 held.
-[At 0b8b00b](../../journal/runs/fault-runs.md#the-check-repeated-on-0b8b00b), 82 held and 18 were not checked. The same were broken, but with D53 in place of D70. Three runs failed, one of them over five sends that are missing from Kafka.
+[At 8a69512](fault-runs.md#the-check-repeated-on-8a69512), all 115 were checked, with the nine A. Open bugs broke B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46, D70 and D77, and the other 100 held.
+[At 0b8b00b](fault-runs.md#the-check-repeated-on-0b8b00b), 82 held and 18 were not checked. The same were broken, but with D53 in place of D70. Three runs failed, one of them over five sends that are missing from Kafka.
 
 ## The requirements
 
@@ -183,7 +185,7 @@ The documents of 61cd04c promise these too.
 ## Native topics
 
 These were listed at acc7d65, from the requirements and the documents, before any of the code was read. Steps are those of `native.py`, and judges those of `native_checks.py`.
-[The fault runs](../../journal/runs/native-topics-check.md) say what was found.
+[The fault runs](native-topics-check.md) say what was found.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -206,7 +208,7 @@ These were listed at acc7d65, from the requirements and the documents, before an
 ## Outputs and time
 
 These were listed at 50c349b2, from the requirements and the documents. Steps are those of `outputs.py`, and judges those of `output_checks.py`. A *suite* is a test that the feature's author wrote.
-[The fault runs](../../journal/runs/outputs-check.md) say what was found.
+[The fault runs](outputs-check.md) say what was found.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -236,7 +238,7 @@ These were listed at 50c349b2, from the requirements and the documents. Steps ar
 ## Scopes and indexes
 
 These were listed from the requirements and the documents, on the day that they were built. Steps are those of `scopes.py`, and judges those of `scope_checks.py`.
-[The fault runs](../../journal/runs/scopes-check.md) say what was found.
+[The fault runs](scopes-check.md) say what was found.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -300,7 +302,7 @@ The requirements have no conditions. Each of these is a condition, an assumption
 ## Backups and another region
 
 These were listed from the requirements and the documents, on the day that they were built. Steps and endings are those of `restores.py`. "The suite" is `backup`, which the feature's authors wrote.
-[The journal](../../journal/checking-backups-and-schemas.md) says what was found.
+[The journal](../checking-backups-and-schemas.md) says what was found.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -323,7 +325,7 @@ These were listed from the requirements and the documents, on the day that they 
 
 ## Schemas
 
-These are checked by [checks/formats](../formats), which is mostly the work of the feature's author.
+These are checked by [checks/formats](../../checks/formats), which is mostly the work of the feature's author.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -337,7 +339,7 @@ These are checked by [checks/formats](../formats), which is mostly the work of t
 
 ## Deploys, repeated ids and input
 
-These three sections were listed for version 0.2, from the requirements and the documents, and none of the code was read. [release.toml](release.toml) names the runs that check each promise.
+These three sections were listed for version 0.2, from the requirements and the documents, and none of the code was read. [release.toml](../../checks/independent/release.toml) names the runs that check each promise.
 
 | id | promise | source | how it is checked |
 | --- | --- | --- | --- |
@@ -355,7 +357,7 @@ These three sections were listed for version 0.2, from the requirements and the 
 | R12 | A legal answer from a broker, such as a quota's, never ends a node or raises a false alarm. | the requirements | not here |
 | R13 | Renewed certificates and secrets are used without a restart, and an alert comes before one expires. | the requirements | not here |
 | R14 | Metrics show no keys, and the token that scrapes them reads no row. | the requirements | not here |
-| R15 | Ledgers of earlier releases open whole, whether they were stopped or killed. | the requirements | [checks/old-ledgers](../old-ledgers) |
+| R15 | Ledgers of earlier releases open whole, whether they were stopped or killed. | the requirements | [checks/old-ledgers](../../checks/old-ledgers) |
 | R16 | A binary refuses stored data that is newer than it. | the requirements | only with `--earlier` there |
 | R17 | In the deployment files' order, no result of a rollout waits over a second. Native topics hold 600,000 events/s at a p99 of 100 ms, and 250,000 at 50. The engine reaches 2,500,000 in one process, and 3,000,000 in a cluster. | the requirements | not here; see the benchmarks |
 

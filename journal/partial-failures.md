@@ -89,8 +89,9 @@ These are the longest waits in ms, for seeds 0 to 3. The last two rows had the s
 Seeds 4 to 19 of the first row then took 193 to 230 ms. The metadata still flaps, so that was not the cause here. We have not repeated the run on separate machines.
 
 An adopted copy is like one that the mesh has delivered late, and the sequences judge it as any other. But its gateway cannot
-[withdraw](stalls-and-idempotent-producers.md) it. So a replica adopts nothing in a replay or from a batch that is over a second behind the lane's time, and drops what it has not
+[withdraw](stalls-and-idempotent-producers.md) it. So a replica adopts nothing in a replay or from a batch that is over a second behind its own count of the lane's time, and drops what it has not
 logged within a second. That keeps it within a stall's first 2 s, whose batches could never be withdrawn. While siblings hear each other, nothing is adopted.
+The first version compared with the time of the last logged batch. That stands still in a stall of the log, after which a withdrawn batch looked fresh.
 
 **What is left.** The log omits a batch's schema ids, so streams with a registry are not served this way. Nor are posted events, reads and groups' calls.
 Those still need their replica to win the lane.

@@ -206,7 +206,8 @@ impl Sequencer {
         let is_current = (header.configuration, header.lane)
             == (context.setup.configuration, self.lane)
             && head.epoch <= header.epoch.plus(context.epochs_in_flight())
-            && head.state.time <= header.time.plus(ADOPTED_PATIENCE);
+            // The head's own time stands still while the log does.
+            && self.clock.step(context.now) <= header.time.plus(ADOPTED_PATIENCE);
         if is_current && self.leadership.has_beaten_unheard(header.leading_replica, context) {
             let Intakes { produced, shares, .. } = &mut self.intakes;
             produced.adopt(self.lane, batch.produced(), shares, context);

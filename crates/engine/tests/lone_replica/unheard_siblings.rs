@@ -16,6 +16,7 @@ enum Case {
     CutLongAgo,
     ReadInAReplay,
     ReadBeforeAStall,
+    ReadAfterAStall,
     OfItsOwnGateway,
 }
 
@@ -45,6 +46,9 @@ fn adopted(case: Case) -> usize {
     if case != Case::ReadInAReplay {
         bench.give(Input::Log { lane: LANE, records: vec![records.remove(0)], at_end: true });
     }
+    if case == Case::ReadAfterAStall {
+        bench.now += Duration::from_secs(2);
+    }
     bench.logged = 3;
     bench.replica.handle(Input::Log { lane: LANE, records, at_end: true }, bench.now);
     bench.now += Duration::from_millis(if case == Case::ReadBeforeAStall { 2_000 } else { 100 });
@@ -62,8 +66,8 @@ fn a_leading_replica_orders_what_only_an_unheard_sibling_was_sent() {
 #[test]
 fn a_skipped_batch_is_left_alone_if_it_may_be_withdrawn_lacks_its_schemas_or_is_not_needed() {
     use Case::*;
-    for case in [Heard, UsesRegistry, CutLongAgo, ReadInAReplay, ReadBeforeAStall, OfItsOwnGateway]
-    {
+    let stale = [CutLongAgo, ReadInAReplay, ReadBeforeAStall, ReadAfterAStall];
+    for case in stale.into_iter().chain([Heard, UsesRegistry, OfItsOwnGateway]) {
         assert_eq!(adopted(case), 0, "{case:?}");
     }
 }

@@ -126,3 +126,8 @@ The other rows are stretches of one run of 155 s, in which the layout changed un
 
 In the first, a node took 0.6 s from approval to the last checkpoint, 0.4 to 0.5 s to load that, and 0.3 s to start. The change to 2 shards came after the load had ended.
 An earlier run on 2 shards was cut short with waits of 18 s, because our script began it 15 s before the nodes served. It was verified too.
+
+## The new storage at size
+
+**The questions.** What does an event cost after a billion entries, beside a new ledger on the same machines? How much memory and disk do those entries need, and how soon do results flow after every node restarts at 400 GB?
+Do 64 shards still run, with a paused node? A machine has 24 GB of disk, so a billion entries take four shards of two, and 400 GB take 16. The 64 shards share the machines of those 16.

@@ -32,3 +32,8 @@ A first try had met the flood of a machine that went on alone.
 
 **These waits are mostly backlog, and say little about each fault.** The ledger was seconds behind before the first fault, and the waits fell to about 100 ms only in calm stretches. Three shards of these machines
 have no slack at 600,000/s. The next run needs six shards or more, and a rate that is first shown to hold with no fault. It is not known whether [fairness](../fairness.md) held the load back too.
+
+## Eight shards
+
+**The questions.** Do eight shards hold 600,000 events/s with no fault, and how long do events then wait in each step of the proof? What is their top rate beside one shard's, on the same machines?
+The smallest cluster has 16 nodes and two spares of 8 cores, six log servers, five load generators, and eight S3 servers for the 130 GB of 20 minutes.

@@ -10,6 +10,7 @@ trial_usage() {
   --down N          seconds that each step lasts                              [60]
   --between N       seconds after each step                                   [60]
   --before N        seconds before the first                                  [10]
+  --after N         further seconds after the last, in which a deploy can end [0]
   --warmup N        [10]
   --rate N          events a second                                           [250000]
   --flood-rate N    events a second that a flood offers                       [four times --rate]
@@ -37,10 +38,10 @@ TEXT
 # Reads the options, and leaves those for `ledgerline bench` in `bench_arguments`.
 read_trial() {
   local faults='cut-a power-b' step
-  down=60 between=60 before=10 warmup=10 rate=250000 flood_rate='' flooder='' proof=''
+  down=60 between=60 before=10 after=0 warmup=10 rate=250000 flood_rate='' flooder='' proof=''
   while (($#)) && [[ $1 != -- ]]; do
     case $1 in
-      --faults | --down | --between | --before | --warmup | --rate | --flooder)
+      --faults | --down | --between | --before | --after | --warmup | --rate | --flooder)
         printf -v "${1#--}" %s "${2:?$1 needs a value}"
         ;;
       --flood-rate) flood_rate=${2:?$1 needs a value} ;;
@@ -58,7 +59,7 @@ read_trial() {
     [[ $step == @(@(cut|power|wipe|kill|flap|lossy|slow-hub|slow-node|slow-log)-?*|part-??|pause-store|flood|resize|activate|deploy) ]] ||
       { echo "$step is no step; see --help" >&2 && exit 2; }
   done
-  seconds=$((before + ${#steps[@]} * (down + between)))
+  seconds=$((before + ${#steps[@]} * (down + between) + after))
 }
 
 is_in() { [[ ${zones[${2:-$host}]:-} == "$1" ]]; }
@@ -208,9 +209,23 @@ sys.exit(f"proof failed: {'; '.join(missed)}" if missed else print("proof passed
 PYTHON
 }
 
+# A node's shard is its number modulo the shards, so a resize pairs the machines anew.
+check_zones_of_resizes() {
+  local step count=$shards shard index seen
+  for step in "${steps[@]}"; do
+    [[ $step == resize ]] || continue
+    ((++count * replicas <= ${#all_nodes[@]})) || fail "$count shards need more --spares"
+    for ((shard = 0; shard < count && ${#zones[@]} > 0; shard++)); do
+      seen=$(for ((index = shard; index < count * replicas; index += count)); do echo "${zones[${all_nodes[index]}]:-}"; done | sort -u)
+      [[ $seen == *$'\n'* ]] || fail "with $count shards, all of shard $shard would be in zone $seen; reorder the machines"
+    done
+  done
+}
+
 run_trial() {
-  local name start load step ends_at overrun='' table=ledgerline_${host//[^[:alnum:]]/_}
+  local name start load step ends_at taken=0 overrun='' table=ledgerline_${host//[^[:alnum:]]/_}
   read_trial "$@"
+  check_zones_of_resizes
   flooder=${flooder:-${loaders[-1]}} name=trial-$(next_number trials)
   heal
   if is_first_loader; then announce "$name-start" $((EPOCHSECONDS + 5)); fi
@@ -227,11 +242,11 @@ run_trial() {
     mark "$step begins" && take_step "$step"
     sleep_until "$ends_at.000000"
     mark "$step ends" && heal
-    ((EPOCHSECONDS <= ends_at + between && EPOCHSECONDS <= start + warmup + seconds)) || overrun=$step
+    ((EPOCHSECONDS <= ends_at + between + (++taken == ${#steps[@]} ? after : 0))) || overrun=$step
   done
   wait "$load"
   is_first_loader || return 0
   print_waits "$logs/run-$(<"$dir/runs.count").json"
-  [[ -z $overrun ]] || fail "$overrun outlasted its time; raise --down or --between"
+  [[ -z $overrun ]] || fail "$overrun outlasted its time; raise --down, --between or --after"
   [[ -z $proof ]] || judge "$logs/run-$(<"$dir/runs.count").json"
 }

@@ -5,6 +5,7 @@
     timetable.py report FOLDER FROM     on a copy of all machines' LOGS; FROM is in those files' names
 
 Start the nodes with LEDGERLINE_LOG=info,ledgerline_runtime::driver=trace, so that they log each epoch.
+Leave it unset for log servers, which would log every append.
 """
 
 import json

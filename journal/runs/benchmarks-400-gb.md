@@ -1,7 +1,7 @@
 # Benchmarks at 400 GB, and at a million a second on separate machines
 
 [docs/reference/benchmarks.md](../../docs/reference/benchmarks.md) describes the load and defines the terms. Times are in ms unless they have a unit. Every run was made once, and all are here.
-The commit is `f5463d6`, with the prebuilt RocksDB. It has [the new row storage](../images.md), and is older than [tracks](../tracks.md).
+Up to [the last section](#the-new-storage-at-size), the commit is `f5463d6`, with the prebuilt RocksDB. It has [the new row storage](../images.md), and is older than [tracks](../tracks.md).
 
 | goal | reached |
 | --- | --- |
@@ -131,3 +131,55 @@ An earlier run on 2 shards was cut short with waits of 18 s, because our script 
 
 **The questions.** What does an event cost after a billion entries, beside a new ledger on the same machines? How much memory and disk do those entries need, and how soon do results flow after every node restarts at 400 GB?
 Do 64 shards still run, with a paused node? A machine has 24 GB of disk, so a billion entries take four shards of two, and 400 GB take 16. The 64 shards share the machines of those 16.
+
+These runs are of e131f614, with RocksDB built from source, on nodes of 4 cores and 16 GB. `bench` sent 250,000 events/s over native topics, with its own client.
+
+### A billion entries
+
+Four shards began with 700 million aged entries, and took 327 million events in 22 minutes, so that merging had begun. The p50 and p99 of that run were 50 and 334, and the hosts stole 15% of the nodes' time.
+It then took turns with a new ledger on the same machines, for 40 s each. `verify` passed on both ledgers, with 391 and 41 million events, and read one in 100 of the old one's entries.
+
+| µs of CPU an event, for both replicas | all | fetching rows | merging and checkpoints |
+| --- | --- | --- | --- |
+| a new ledger | 23.7, 23.1, 23.2 | 0.5 to 0.6 | 0.3 to 0.4 |
+| after a billion entries | **31.8, 29.7, 29.6** | 5.1 to 5.3 | 2.5 to 2.6 |
+| the same with `--aged-share 0`, afterwards and for 20 s each | 27.0, 25.6, 26.3 | 0.4 to 0.5 | 2.5 to 2.9 |
+
+**That is 28% more, and the target is a tenth.** Two thirds of it are the refunds and retries that name an aged entry, which a new ledger's load does not have. The entries did not fit in the page cache.
+Without those events it is 13%, from merging and checkpoints. Over half of the new ledger's cost is the mesh, the engine's thread and the listener, so the same 6.5 µs would count for more in one process.
+
+| a billion entries add, to each replica of the whole ledger | disk | resident memory |
+| --- | --- | --- |
+| here, with a third of them from events | 54 GB | 9 GB, with the caches that `memory_mib` had room for |
+| at 400 GB below, where all are aged | 52 GB | not separated; a node had 2.5 GB on average, and 2.9 in the one that we noted |
+| [before](../restarts-at-400-gb.md#300-million-wallets-and-2-tb-on-paper) | 52 GB | 5 GB by calculation; a node had at most 3.6 GB at 400 GB |
+
+So the disk is as it was. The checkpoint store held 128 GB for four billion entries and the topics of 52 million events.
+
+### Every node restarts at 400 GB
+
+Sixteen shards had four billion entries, and each node 13 GB of disk. Every node was killed and started at once, three times, after 100, 135 and 167 s of load. The hosts stole 10% of the nodes' time, and 30% of one's.
+`verify` passed on all 52 million events, and read one entry in 100.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| the longest time without a result, in any partition | **3.8 s** | **2.9 s** | **3.0 s** |
+| the slowest event | 3.9 s | 3.3 s | 3.5 s |
+
+It was 4.8 to 9.1 s, so **that target is met.** But those restarts came after 369 million events, and these after 25 million, and the replay depends on when the last checkpoint was taken.
+The rate was not held without them either: before the first, the median second had a p99 of 151. In the last 12 s, waits reached 1.7 s for no reason that we found.
+
+### 64 shards
+
+They had 64 lanes, 4 million wallets, four nodes on a machine, and one S3 server. The first two rows are of e131f614, and the last is of 34cf426b, with the prebuilt RocksDB.
+
+| events/s | the paused node | p50 / p99 | the slowest event | `verify` |
+| --- | --- | --- | --- | --- |
+| 10,000 over native topics, for 45 s | one of shard 5, from the 18th second | 203 / 455 | 1,311 before the pause, and 1,171 as it began | it ran out of its 20,000 open files |
+| 250,000, for 20 s | the same, throughout | 379 / 647 | 1,044 | the same |
+| 10,000 posted, for 40 s | one of the hub's, from the 20th second | 142 / 289 | 522 before the pause, and 412 in it | passed, with all tables |
+
+**They run, and every event was answered, but they are slower than they were:** posted events had [61 / 104](../restarts-at-400-gb.md#128-nodes) on 48 machines, where these had 32. In the first two rows the machines were 62% busy, and had 9% stolen.
+
+**The first start failed, for both ledgers.** Each starting node reads every node's conduct at once, which is about 16,000 requests. With the second ledger, S3Proxy ended with an `OutOfMemoryError`, and the nodes waited for it.
+We did not keep the first ledger's log of S3Proxy. Half of its nodes were still waiting for the store after three minutes. Both were ready within 20 s of another start: the first of every process, and the second of the S3 server alone. That join in `compare_samples` needs a bound.

@@ -69,10 +69,10 @@ That was the long run. The short ones had `--down 12 --between 14 --before 20`. 
 | an activation | 2,245, and its switch came after the load | 2,556 | 1,761 |
 | % stolen from the nodes: the mean / the worst | 10 / 24 | 9 / 29 | 10 / 23 |
 | from the log servers; from the generators | 9 / 18; 8 / 17 | 15 / 23; 6 / 7 | 14 / 42; 6 / 10 |
-| `verify` | passed on 295 million events, and one entry in 10 | not finished | not finished |
+| `verify` | passed on 295 million events, and one entry in 10 | all 761 million results were right, but **the tables' check was not finished** | passed on 274 million, and one entry in 100 |
 
 Every event was answered, and nobody stepped in. The first two runs had RocksDB built from source. In the first, the log servers logged every append by mistake, and the first S3 server had 2 cores and not 8.
-The third had the prebuilt RocksDB, and shared its machines with the long run's `verify`. We did not trace its waits. Its 2,392 came after the loss had ended, while a host took 60% of a replica of the hub.
+The third's build differed from 34cf426b in two signatures. It had `--after 120` where the first had 90, and the prebuilt RocksDB, and shared its machines with the long run's `verify`. We did not trace its waits. Its 2,392 came after the loss had ended, while a host took 60% of a replica of the hub.
 
 ### Why events waited
 
@@ -103,4 +103,4 @@ One of the hub's nodes was the busiest machine in every run, at 44 to 63% with e
 - `trial` now refuses at once if a resize would put a whole shard into one zone. `--after` leaves time for a deploy, which took 115 s on 18 nodes.
 - The store took 150 to 230 bytes an event, so the long run had twelve S3 servers.
 - **`verify` needs more than 32 GB for 20 minutes.** Its first try was killed at 403 million events, when its index doubled. The second had compressed swap, and a compressed `TMPDIR`, where an entry takes 33 bytes.
-  Reading entries back from there is slow: one in 10 took 17 minutes. It runs about 850,000 events/s, after a first pass over all sources that takes a third as long.
+  Reading entries back from there is slow: one in 10 took 17 minutes, and we stopped the long run's one in 1,000 after seven. It runs about 850,000 events/s, after a first pass over all sources that takes a third as long.

@@ -280,6 +280,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [first-timing-of-the-hub](runs/first-timing-of-the-hub.md): the hub, the planner and b4edeaf4 in turns, in one process and on 2 × 2.
 - [every-load-on-both-schedulers](runs/every-load-on-both-schedulers.md): the same three on all of `bench`'s loads, the statements example and TPC-C.
 - [the-hub-alone](runs/the-hub-alone.md): the hub as the only scheduler and b4edeaf4 in turns, with 40 million wallets.
+- [benchmarks-0.3](runs/benchmarks-0.3.md): release 0.3.0 in turns with b4edeaf4, and with the first baseline.
 - [proof-on-separate-machines](runs/proof-on-separate-machines.md): four trials of faults at 600,000/s in three zones, which all failed, and eight shards against one.
 - [checks-of-the-cures](runs/checks-of-the-cures.md): what independent tests of the cures for files, clocks and starting over found.
 - [last-check-of-the-fixes](runs/last-check-of-the-fixes.md): the release check, new seeds and the cost of all those fixes.

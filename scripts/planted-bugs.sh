@@ -22,7 +22,8 @@ mapfile -t all < <(grep '^[a-z]' $list | sort)
 check() {
   local switches tests name kind test
   switches=$(grep -rhzoP --include='*.rs' 'planted!\(\s*"\K[^"]+' --exclude-dir=planted crates | tr '\0' '\n' | sort -u)
-  tests=$(grep -rhoP --include='*.rs' '\bfn \K\w+(?=\()' crates tools examples)
+  # A suite with a harness of its own names its tests in strings.
+  tests=$(grep -rhoP --include='*.rs' '\bfn \K\w+(?=\()|\("\K\w+(?=", )' crates tools examples)
   for name in $switches; do
     [[ -v catcher_of[$name] ]] || fail "Add the planted bug $name to $list, with a line 'Caught by:'."
   done

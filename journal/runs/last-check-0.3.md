@@ -4,7 +4,20 @@ Models that had written none of the code made it, on one 32-core VM, and all ver
 
 ## The promises
 
-[The list](../../checks/independent/promises.tsv) has a verdict and its evidence for each. A verdict that rests on tests is provisional until the full check has ended.
+[The list](../../checks/independent/promises.tsv) has the 461 promises of 0.2.0, eleven of them reworded where the behaviour changed on purpose, and 26 new ones.
+
+| verdict | promises |
+| --- | --- |
+| held in an independent run | 214 |
+| held by the project's tests alone | 194 |
+| broken by an open bug | 53 |
+| not checked | 26 |
+
+Most of the independent verdicts come from the two tests below, and so from before the last fixes. The tests that the list names were read, a few only by their names, and they passed in the full check
+of the frozen code. The exceptions are the simulators' two long suites, which had not ended when that check was stopped. No verdict rests on those alone.
+
+Of the unchecked ones, seven concern saved data or answers: H18 (a key's age after a leap of the uptime), N22 (a stopping node answers what it has taken), KA11 (trimming by printed offsets),
+SC6 (outputs that never use the registry), F7 (the feed's Connect types), D13 (a variant that a handler lacks) and B13 (old programs keep working).
 
 ## Two independent tests
 
@@ -46,7 +59,32 @@ Neither tried large tables, real networks, TLS, poison events or PostgreSQL 18. 
 
 ## On the frozen code
 
-Nothing has run yet.
+These ran at once, beside the simulators and the planted bugs, and the load average rose to 370. That is far more than was planned. They do not cover 9a9c56f5, a later fix of the engine.
+The whole `run.sh --release` did not run.
+
+**The two tests' best runs** were repeated once. Five of the cluster test's six passed, with seed 1355. In the sixth, all nodes were down for 80 s. Producers behind the proxy now lost nothing, but a
+franz-go group got no result within 100 s, and rejoined after 2.5 minutes. That is an open bug. Eight of the data test's nine passed, with 576,654 events under faults. The ninth ran out of time after one of its three
+seeds, and the other two passed when they were run by themselves.
+
+**The scripts of earlier bugs** have 283 cases, and all ran. Of those, 280 showed no bug, among them every one that was open at b4edeaf4. Their controls were not run.
+
+| script | what happened |
+| --- | --- |
+| `split_zone_strands_its_clients` | **It showed its bug.** A node that was cut off named only its own zone, and 16 of 48 producers waited 4 to 11.7 s. Two repeats waited under 0.5 s, as did two runs of earlier builds. It is open. |
+| `store_requests_grow_as_the_square` | **It failed three times.** A node's connections grew 3.5 times from 8 to 32 nodes on an earlier build, then 3.9, and 3.2 with the load average down to about 50. It allows 2.5. Requests did not grow. It is open. |
+| `damaged_spill_enters_the_checkpoint` | It found nothing to damage, also in a trial, and when it waited 30 s. The checkpoint now waits in a file that is not mapped. A copy zeroed the first or a middle block of that file. Both times the node stopped and named the disk, and the checkpoint was whole. |
+
+Ten other scripts ran as adapted copies, with the same faults and verdicts. Each had failed in a trial on an earlier build for lack of a step that the changelog names. No second model has read these changes.
+
+| the copy adds | scripts |
+| --- | --- |
+| `--tables-only` | `export_does_not_load`, `later_version_refuses_an_earlier_export`, `large_parent_overruns_memory_at_load`, `repeated_text_in_parquet_overruns_memory_at_load` |
+| `--accept-missing-events` | `drill_passes_for_the_takeover_without_the_backup`, `fallback_restore_meets_a_rejected_poison_event` |
+| `version hotfix` | `timers_block_a_hotfix`, `thinning_loses_moments_after_a_hotfix` |
+| `--accept-data-loss`, to turn a feed off | `sink_empties_a_table_of_the_users`, `one_denied_topic_stops_all_sources` |
+
+Those trials covered 272 cases. In them `store_without_s3s_extras` also failed, as its SeaweedFS answered writes with 500, for a reason that is not known. It passed on the frozen code.
+Others had no verdict only because a binary was not built yet.
 
 ## What 0.2.0 had recorded as open
 

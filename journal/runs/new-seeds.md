@@ -43,3 +43,18 @@ The new test of the last failed in 3 of 20 seeds at first. Those events had too 
 
 `a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it` once waited 60 s for a record. The logs show that the lead had moved before the test cut the leader off, and no founding.
 The tail would then be committed, and the test looks for its record only at the end of each read. That is likely, and not shown. The test is unchanged.
+
+## Before 0.3.0
+
+The code is that of 34cf426b, which lacks 9a9c56f5. The sweeps ran at idle priority beside the whole CI. No run gave a wrong answer, and every seed that was started ended.
+
+| simulator | seeds | passed | failed | minutes of CPU |
+| --- | --- | --- | --- | --- |
+| the engine's | 7,000,000 to 7,002,999 | 2,999 | 1 | 93 |
+| real nodes | the first 133, 49, 48 and 43 from 7,000,000, 7,000,200, 7,000,400 and 7,000,600 | 273 | 0 | 100 |
+
+The aim for real nodes was 1,000 seeds, but a seed with these flags took 22 s of CPU on average. The choice `upgrade` was new. It drew 21 seeds, and combines with the flags of every other list.
+
+**`simulate 7002180 --change-lanes --indexes` breaks `Progress`, and is not fixed.** The trace shows slow work and no deadlock. With slices of 100 bytes, epoch 21 took 503 slices and 54 s.
+Epoch 22 was at slice 257, and still made about eight a second, when the check gave up 30 s after epoch 21 had ended. `reach` counts the slices of only one epoch beyond the last new low of the work left.
+We infer that epoch 21 brought no new low, so that those of epoch 22 did not count. That would be a limit of the check, as with seed 341 above. It was not shown that the run would finish, and the check is unchanged.

@@ -104,4 +104,39 @@ TigerBeetle was not run again, as no package of its server was found for that VM
 
 ## Native topics, with 40 million wallets
 
-A comparison of the release with b4edeaf4, in one process and on 2 × 2, had not ended when this was written. [the-hub-alone](the-hub-alone.md) has the same comparison for the earlier 2df7597c.
+34cf426b is the release but for one condition that applies only in a split. **It meets no target. It is slower than b4edeaf4 at 2,000 events/s,** by about 1 ms at the median and a quarter of the nodes' CPU.
+The VM's CPUs waited for their host for 2, 36 and 3 s in b4edeaf4's turns of six minutes, and for 20, 5 and 8 s in 34cf426b's. `verify` passed on all twelve ledgers.
+
+Each turn had two ledgers, from a copy of `scripts/benchmark.sh` that runs several rates for different times on one ledger. Its options were `--dir . --native --wallets 40000000 --bench '--max-wait 30 --patience 60'`.
+
+| one process | finished, thousands a second | p50, ms | p99, ms | µs an event | bytes written an event |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000/s for 8 s: b4edeaf4 | 1,092; 1,001; 999 | 84; 54; 57 | 660; 78; 85 | 9.8; 8.7; 9.0 | 331; 353; 351 |
+| 34cf426b | 1,000; 1,000; 998 | 38; 37; 44 | 74; 84; 518 | 6.8; 6.6; 7.0 | 249; 249; 242 |
+| 2,000,000/s for 8 s: 34cf426b | 2,002; 2,001; 2,064 | 47; 48; 63 | 70; 71; 655 | 6.0; 6.0; 6.3 | 238; 238; 238 |
+| 1,600,000/s for 30 s: b4edeaf4 | 1,199; 1,444; 1,292 | 5,538; 1,557; 3,834 | 11,469; 4,915; 8,651 | 9.6; 7.8; 8.3 | 320; 322; 305 |
+| 3,200,000/s for 30 s: 34cf426b | **2,431; 2,377; 2,272** | 3,457; 5,997; 4,686 | 13,828; 14,352; 16,319 | **5.7; 5.8; 6.0** | **236; 234; 237** |
+| the targets | 5,000 | | | 3.5 | 220 |
+
+The bytes are the process's `write_bytes` over each step, for each event offered. At their tops, b4edeaf4 peaked at 7,300 to 9,200 MiB and 34cf426b at about 10,000.
+34cf426b used only 14 of the 32 cores there, and wrote about 560 MB/s. So **the disk may be the next limit,** but it was not timed by itself.
+
+| 2 shards × 2 | p50, ms | p99, ms | the slowest event, ms | µs an event, both replicas |
+| --- | --- | --- | --- | --- |
+| **600,000/s for 60 s:** the targets | 15 | 40 | | 10 |
+| b4edeaf4 | 43.5; 50.4; 46.6 | 63; 91; 72 | 134; 137; 169 | 19.9; 22.6; 21.1 |
+| 34cf426b | 36.4; 33.8; 34.0 | 74; 61; 61 | 185; 129; 121 | 18.9; 17.6; 17.6 |
+| **250,000/s for 8 s:** the targets | 10 | 25 | | |
+| b4edeaf4 | 28.4; 30.1; 27.8 | 43; 48; 43 | 56; 69; 56 | 25.8; 25.9; 25.1 |
+| 34cf426b | 26.1; 23.0; 24.4 | 44; 37; 39 | 73; 58; 64 | 23.4; 20.1; 21.6 |
+| **2,000/s for 8 s:** the targets | 5 | 10 | | |
+| b4edeaf4 | 14.8; 15.0; 15.0 | 24.6; 24.6; 24.2 | 33; 34; 29 | 1,057; 1,045; 1,043 |
+| 34cf426b | 16.0; 15.4; 16.1 | 26.9; 26.0; 27.5 | 37; 36; 57 | 1,308; 1,190; 1,311 |
+
+All nodes together peaked at 21,100 MiB with b4edeaf4, and at 16,000 to 16,300 with 34cf426b. The log servers' CPU was not kept, and there was no time for SQL on native topics.
+[the-hub-alone](the-hub-alone.md) has the former for 2df7597c.
+
+## The archive and the wheel
+
+`scripts/release.sh` built both at dc923804, and `checks/release/install.sh` passed. Each then ran 250,000 events/s over native topics for 8 s outside the checkout, once, with 4 million wallets, and `verify` passed.
+The archive's 2 × 2 cluster had a p99 of 34 ms, and the wheel's single process 31. `checks/release/from-scratch.sh` was not run.

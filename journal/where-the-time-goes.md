@@ -161,3 +161,12 @@ The longest stage is the wait for the hub's turn, so its thread is the next limi
 
 It does not seem to: every epoch was full, with 18,000 events. But 2df7597c finished only 2,384,000/s in 6 s and 2,965,000/s in 14 s, at 5.6 and 5.4 µs, on a machine whose host stole 30% and 13%.
 So **the rates above 4,000,000/s were seen on one quiet host only, and are not confirmed for any later commit.**
+
+## What stands in the way of 0.3.0
+
+| where | what | the measurement |
+| --- | --- | --- |
+| one process | Probably the disk, and then the hub's thread. The profile is flat, and [link-time optimisation gained nothing](between-jobs.md). | [At its top](runs/benchmarks-0.3.md#native-topics-with-40-million-wallets) it uses 14 of 32 cores and writes 560 MB/s. The disk was not timed by itself. |
+| a cluster's rate | The hub's two nodes. | They were the busiest machines, [with 12 shards](#with-a-log-that-does-not-repeat-itself) and [with 8](runs/proof-on-separate-machines.md#eight-shards-against-one). |
+| ordinary latency | Two rounds of consensus in a row, and each lane's cost in every epoch. | [Of 7.7 ms](log-servers-fixed-costs.md#fewer-lanes-and-one-epoch-for-a-burst), 3.2 go to the batch and 2.8 to the receipt. |
+| the longest waits | A starved replica keeps its clients, a flood fills the hub, and a resize restores a checkpoint. | [The proof's traces](runs/proof-on-separate-machines.md#why-events-waited). |

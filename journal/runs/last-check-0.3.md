@@ -22,7 +22,13 @@ SC6 (outputs that never use the registry), F7 (the feed's Connect types), D13 (a
 ## Two independent tests
 
 Both ran on e131f614, before the last fixes, at load averages of 60 to 160, and judged no speed. Each wrote its own clients, model and judges, and saw those catch forged records.
-Power cuts were real, on loop devices. Their programs are not kept. Each mended its own rig after failed runs, and nobody reviewed those changes.
+Power cuts were real, on loop devices. Their programs are not kept. Each mended its own rig after failed runs.
+
+Two further models read those changes, and saw none that hides a loss. They found these weaknesses:
+
+- Three probes of the cluster test became laxer. One sleeps after a `NOT_COORDINATOR`, one takes a broken connection for a 431, and one never demands the error for a gap in sequences. A fourth dropped a partition.
+- Its flooders now get their producer ids at the start, which avoids a real failure of franz-go. That is listed.
+- In the data test, damage excuses a node's next three stops. Every Kafka acknowledgement from before a failover may be lost, even if the backup held it. Producers are purged at each takeover, which would hide their stalls.
 
 | test | what it did | checked |
 | --- | --- | --- |

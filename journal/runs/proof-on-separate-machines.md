@@ -101,6 +101,7 @@ One of the hub's nodes was the busiest machine in every run, at 44 to 63% with e
 ### What the rig needs
 
 - `trial` now refuses at once if a resize would put a whole shard into one zone. `--after` leaves time for a deploy, which took 115 s on 18 nodes.
+  Those seconds are mostly calm, and flatter the percentiles: they were 12% of the long run, and 28% of the last.
 - The store took 150 to 230 bytes an event, so the long run had twelve S3 servers.
 - **`verify` needs more than 32 GB for 20 minutes.** Its first try was killed at 403 million events, when its index doubled. The second had compressed swap, and a compressed `TMPDIR`, where an entry takes 33 bytes.
   Reading entries back from there is slow: one in 10 took 17 minutes, and we stopped the long run's one in 1,000 after seven. It runs about 850,000 events/s, after a first pass over all sources that takes a third as long.

@@ -20,16 +20,30 @@ def is_free(port):
     return True
 
 
-def free_ports():
-    """Yields ports that no other check or test takes until this process ends."""
+def lock_block(first: int) -> bool:
+    """Takes a block of ports until this process ends, unless another has it."""
     locks = Path(f"/tmp/ledgerline-ports-{os.getuid()}")
     locks.mkdir(exist_ok=True)
-    for first in random.SystemRandom().sample(BLOCKS, len(BLOCKS)):
-        lock = os.open(locks / str(first), os.O_CREAT | os.O_WRONLY, 0o644)
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(lock)
-        else:
-            yield from filter(is_free, range(first, first + BLOCKS.step))
+    lock = os.open(locks / str(first), os.O_CREAT | os.O_WRONLY, 0o644)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(lock)
+        return False
+    return True
+
+
+def free_ports():
+    """Yields ports that no other check or test takes until this process ends."""
+    for first in filter(lock_block, random.SystemRandom().sample(BLOCKS, len(BLOCKS))):
+        yield from filter(is_free, range(first, first + BLOCKS.step))
     raise RuntimeError("there are no more free ports")
+
+
+def free_port_base(count: int) -> int:
+    """The first of so many such ports in a row."""
+    for first in random.SystemRandom().sample(BLOCKS, len(BLOCKS)):
+        ports = range(first, first + count)
+        if ports.stop <= BLOCKS.stop and all(map(lock_block, ports[:: BLOCKS.step])) and all(map(is_free, ports)):
+            return first
+    raise RuntimeError(f"there are no {count} free ports in a row")

@@ -7,10 +7,9 @@ and a result has the payer's balance, so a transfer that is lost, repeated or ou
 
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -19,21 +18,12 @@ from pathlib import Path
 
 from support import COMMANDS, Driver, eventually
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "independent"))
+from ports import free_port_base  # noqa: E402
+
 BALANCE = 10**9
 CLIENTS = [(language, batches_in_flight) for language in COMMANDS for batches_in_flight in (1, 4)]
 PAYEE = 1000
-
-
-def free_ports(count=20):
-    """The first of a run. Clusters that start at the same moment would all take the default one."""
-    while True:
-        first = random.randrange(22000, 23000 - count)
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-        except OSError:
-            continue
 
 
 class Faults(unittest.TestCase):
@@ -45,7 +35,7 @@ class Faults(unittest.TestCase):
         tables.mkdir()
         (tables / "accounts.csv").write_text("id,balance\n" + "".join(f"{id},{BALANCE}\n" for id in range(len(CLIENTS))))
         shape = "--brokers 0 --shards 2 --replicas 2 --secure --tune memory_mib=512 --tune cores=2"
-        cls.local("up", *shape.split(), "--port-base", str(free_ports()), "--from", tables)
+        cls.local("up", *shape.split(), "--port-base", str(free_port_base(20)), "--from", tables)
         cls.addClassCleanup(cls.local, "down")
         cls.urls = [f"https://{node['http']}" for node in cls.processes("node")]
         cls.access = {"token": (cls.dir / "secrets/write.token").read_text(), "ca": cls.dir / "secrets/ca.pem"}

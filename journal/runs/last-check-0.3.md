@@ -163,3 +163,11 @@ These are the items of the list at 1421f433 that concern saved data or answers, 
 | A later slice's spilled body is checked; restores that began again, at 400 GB. | not checked | Neither has a test. |
 | Consumers with timeouts of 400 ms starve each other; a stall of 26 s with 256 tables. | not checked | Each was seen once. |
 | Tests fail on a starved machine; two judges accept too much. | not checked | These concern only the checks. |
+
+## Two races in the tests
+
+The full check of d362ce4d failed in two tests, both in their set-up.
+
+- The clients' fault test probed its ports, but took no lock on them, and another test took one first. It now uses the shared locks.
+- `a_stall_shows_as_lag_and_comes_with_its_cure` killed the other shard's only node 0.3 s after the start. In one of eight repeats too, the first node then began no epoch, so `status` named the dead node, but no
+  payload. By the code, it had not yet asked every shard for the time. It ran all events once the other node was back. The test now gets one result before the kill, and passed 20 runs of 20.

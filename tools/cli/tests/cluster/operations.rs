@@ -49,6 +49,8 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
         metrics().lines().find_map(|line| line.strip_prefix(&series)?.parse::<f64>().ok())
     };
 
+    // A new node begins no epoch until it has asked every shard for the time. This result shows that it has.
+    ledger.nodes[0].post("/v1/streams/payments/events", "{}");
     find(&ledger.nodes[1]).unwrap().kill();
     let producer = Producer::new(&ledger, &[]);
     (0..3 * PARTITIONS).for_each(|index| producer.send("transfers", index % PARTITIONS, Some("{")));

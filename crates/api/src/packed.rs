@@ -19,7 +19,7 @@ const END_WITH_METADATA: u8 = 1;
 /// Flags in either. They would then stand for a key of length 1 or 2, which is too short as well.
 const OF_SECOND_RULES: u8 = 4;
 const OF_THIRD_RULES: u8 = 8;
-const RULES_MASK: u8 = OF_SECOND_RULES | OF_THIRD_RULES;
+const OF_FOURTH_RULES: u8 = 10;
 
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
 /// whether it may be written. A byte with its length and rights precedes each.
@@ -36,7 +36,7 @@ impl<'a> PackedKeys<'a> {
     #[inline]
     pub fn rules(&mut self) -> Rules {
         self.take_likeness();
-        self.0.first().map_or(Rules::Third, |&end| rules_in(end))
+        self.0.first().and_then(|&end| rules_in(end)).unwrap_or_default()
     }
 
     /// The keys, each with whether it may be read.
@@ -116,22 +116,24 @@ impl<'a> Tail<'a> {
         let (likeness, bytes) =
             Likeness::read(bytes).map_or((None, bytes), |(own, rest)| (Some(own), rest));
         let (&end, bytes) = bytes.split_first()?;
-        let (metadata, bytes) = match end & !RULES_MASK {
+        let rules = rules_in(end)?;
+        let (metadata, bytes) = match end & END_WITH_METADATA {
             END => (Metadata::NONE, bytes),
-            END_WITH_METADATA => Metadata::unpack(bytes)?,
-            _ => return None,
+            _ => Metadata::unpack(bytes)?,
         };
-        let tail = Tail { trigger, likeness, rules: rules_in(end), metadata, bytes };
+        let tail = Tail { trigger, likeness, rules, metadata, bytes };
         trigger.is_none_or(|trigger| trigger.index < keys).then_some(tail)
     }
 }
 
 #[inline]
-fn rules_in(end: u8) -> Rules {
-    match end & RULES_MASK {
-        0 => Rules::First,
-        OF_SECOND_RULES => Rules::Second,
-        _ => Rules::Third,
+fn rules_in(end: u8) -> Option<Rules> {
+    match end & !END_WITH_METADATA {
+        0 => Some(Rules::First),
+        OF_SECOND_RULES => Some(Rules::Second),
+        OF_THIRD_RULES => Some(Rules::Third),
+        OF_FOURTH_RULES => Some(Rules::Fourth),
+        _ => None,
     }
 }
 
@@ -161,6 +163,7 @@ impl KeySet {
             Rules::First => 0,
             Rules::Second => OF_SECOND_RULES,
             Rules::Third => OF_THIRD_RULES,
+            Rules::Fourth => OF_FOURTH_RULES,
         };
         let Some(metadata) = metadata else { return out.push(END | flag) };
         out.push(END_WITH_METADATA | flag);

@@ -14,13 +14,15 @@ pub enum Rules {
     First,
     /// Those of batches of version 8.
     Second,
+    /// Those of batches of version 9, which a ledger writes while it has format 8.
+    Third,
     /// Those of new batches.
     #[default]
-    Third,
+    Fourth,
 }
 
 thread_local! {
-    static CURRENT: Cell<Rules> = const { Cell::new(Rules::Third) };
+    static CURRENT: Cell<Rules> = const { Cell::new(Rules::Fourth) };
 }
 
 impl Rules {

@@ -19,7 +19,7 @@ use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
     pub now: Duration,
-    /// The shell's last word on the ledger's format. Only new batches go by it.
+    /// The newest format that the shell or a batch has shown the ledger to record. Only new batches go by it.
     pub format: Format,
     /// The shell's last word on the calendar. Results depend only on what batches carry.
     pub calendar: Option<CalendarTime>,
@@ -69,6 +69,11 @@ pub(crate) struct OpenEpoch {
 }
 
 impl Context {
+    /// A format is only ever raised, so a lane's rules never go back to an earlier release's.
+    pub fn note_format(&mut self, seen: Format) {
+        self.format = self.format.max(seen);
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.setup.layout
     }

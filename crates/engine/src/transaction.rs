@@ -47,8 +47,13 @@ pub(crate) enum Transaction<'a> {
 
 /// An [undeclared](Transaction::Undeclared) event names one of these by its place: its rules, and whether
 /// it [digests rejections](ledgerline_api::erased::Declaration::digests_rejections).
-pub(crate) const EVENT_RULES: [(Rules, bool); 4] =
-    [(Rules::First, false), (Rules::First, true), (Rules::Second, false), (Rules::Third, false)];
+pub(crate) const EVENT_RULES: [(Rules, bool); 5] = [
+    (Rules::First, false),
+    (Rules::First, true),
+    (Rules::Second, false),
+    (Rules::Third, false),
+    (Rules::Fourth, false),
+];
 
 /// What the value of an [undeclared](Transaction::Undeclared) event is.
 #[derive(Clone, Copy, PartialEq, Eq)]

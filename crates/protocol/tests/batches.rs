@@ -57,12 +57,13 @@ fn a_batch_is_written_with_only_the_sections_that_it_needs() {
     let sections = Sections { runs: &runs, reads: &[read()], ..Sections::default() };
     let header = Header { epoch: Epoch(1), ..Header::default() };
     assert_eq!(Batch::encode(LEDGER, header, sections).0, record(9, &[&tagged()]));
-    for version in 4..=9 {
+    for version in 4..=10 {
         let batch = Batch::decode(LEDGER, &record(version, &[&tagged()])).unwrap().unwrap();
         assert_eq!(batch.digests_rejections, version < 6);
         assert_eq!(batch.has_older_records, version < 7);
         assert_eq!(batch.rules == ledgerline_api::erased::Rules::First, version < 8);
-        assert_eq!(batch.rules == ledgerline_api::erased::Rules::Third, version > 8);
+        assert_eq!(batch.rules == ledgerline_api::erased::Rules::Third, version == 9);
+        assert_eq!(batch.rules == ledgerline_api::erased::Rules::Fourth, version > 9);
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::executable::{Release, build, executable};
 
 /// The formats that this source code can run by.
-const KNOWN: Formats = Formats { oldest: Format(8), newest: Format(8) };
+const KNOWN: Formats = Formats { oldest: Format::FIRST, newest: Format::NINTH };
 
 /// How everything is encoded that a ledger stores, and that its processes say to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Format(pub u32);
 impl Format {
     /// The first in which releases can be mixed. Earlier ones are read, but no process runs by them.
     pub const FIRST: Format = Format(8);
+    /// The one after it. The crate's README lists what it changes.
+    pub const NINTH: Format = Format(9);
 
     /// How many formats it is after the first. Files and records that have their own version numbers add
     /// this to them.

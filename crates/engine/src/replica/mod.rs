@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Candidacy, Checkpoint, Epoch, LaneId, Message, Progress};
+use ledgerline_release::Format;
 
 use self::leaving::Leavers;
 use crate::builds::Builds;
@@ -152,6 +153,12 @@ impl Replica {
         replica.outputs = Outputs::new(checkpoint, &replica.shard);
         replica.review_build();
         replica
+    }
+
+    /// Tells a replica that has just resumed of the ledger's format, before it cuts its first batch.
+    pub fn with_format(mut self, format: Format) -> Replica {
+        self.shard.context.note_format(format);
+        self
     }
 
     /// Gives a new replica its checkpoint's rows of any [tables](ExpiringRows::tables) whose expiries

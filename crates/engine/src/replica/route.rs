@@ -73,7 +73,7 @@ impl Replica {
                 context.calendar = time.as_ref().map(|time| *time.end());
                 context.surely_come = time.map_or(context.surely_come, |time| *time.start());
             }
-            Input::Format(format) => context.format = format,
+            Input::Format(format) => context.note_format(format),
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {

@@ -142,6 +142,7 @@ impl Lane {
             match batch {
                 Some(batch) if self.counts(&batch) => {
                     self.check_runs(&batch, context.layout())?;
+                    context.note_format(batch.header.format);
                     self.accept(batch, batches, context);
                 }
                 Some(batch) => {

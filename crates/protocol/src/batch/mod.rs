@@ -190,7 +190,8 @@ impl Batch {
         batch.rules = match version {
             ..=LAST_VERSION_OF_FIRST_RULES => Rules::First,
             VERSION_OF_SECOND_RULES => Rules::Second,
-            _ => Rules::Third,
+            VERSION => Rules::Third,
+            _ => Rules::Fourth,
         };
         batch.read_sections(version, reader, bytes)?;
         batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;

@@ -238,6 +238,7 @@ impl Node {
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO)
+            .with_format(checkpoint_store.format())
             .with_sequences(sequences)
             .with_expiring(expiring);
         let driver = Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell);

@@ -10,6 +10,7 @@ use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop};
 use ledgerline_protocol::topics::{Histories, Rerun};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
+use ledgerline_release::{Format, Formats};
 
 use super::World;
 use super::agenda::Action;
@@ -68,6 +69,17 @@ pub struct Process {
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
 fn waivers_of(scenario: &Scenario, id: ProcessId) -> u64 {
     if scenario.seed.is_multiple_of(4) && scenario.builds.len() == 1 { id as u64 / 4 } else { 0 }
+}
+
+/// Most runs have the newest format. Some keep the previous release's, and in some it is raised: the
+/// first processes learn of that only from the batches of later ones.
+fn format_of(scenario: &Scenario, id: ProcessId) -> Format {
+    let Formats { oldest, newest } = Formats::own();
+    match scenario.seed % 5 {
+        0 => oldest,
+        1 if id < 8 => oldest,
+        _ => newest,
+    }
 }
 
 /// In some runs later processes cut their batches in later histories, whose offsets leap. Replicas that
@@ -185,6 +197,7 @@ impl World<'_> {
             configuration,
             pedigree,
             replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead)
+                .with_format(format_of(scenario, id))
                 .with_sequences(sequences)
                 .with_expiring(expiring),
             publisher,

@@ -37,8 +37,9 @@ if [ "${1:-}" != --build-only ] && [ "${1:-}" != --demo ]; then
   command -v strace >/dev/null || missing+=(strace)
   command -v shellcheck >/dev/null || missing+=(shellcheck)
   "${PYTHON:-/usr/bin/python3}" -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+  PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
   # Only root can run the checks that cut the network.
-  [ "$(id -u)" != 0 ] || { command -v nft && command -v ip; } >/dev/null || missing+=(nftables iproute2)
+  [ "$(id -u)" != 0 ] || command -v nft >/dev/null || missing+=(nftables)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 

@@ -7,4 +7,5 @@ here=$(dirname "$0")
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 "$here/../../scripts/python-environment.sh" "$scratch" "$here/../independent/requirements.txt"
-"$scratch/bin/python" -B "$here/check.py" "$@"
+"$1" local fetch >/dev/null
+"$here/../../scripts/apart.sh" "$scratch/bin/python" -B "$here/check.py" "$@"

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import tempfile
 import threading
@@ -9,16 +10,20 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cores import ALL_CORES, Cores
 from weights import Weight, weight_of
 
 ROOT = Path(__file__).resolve().parents[2]
-CORES = len(os.sched_getaffinity(0))
-# Prefixes of commands. An idle process gives way at once, where a nice one may finish its time slice.
-NICE = ["nice", "-n", "19"]
+CORES = len(ALL_CORES)
+APART = str(ROOT / "scripts/apart.sh")
+# A prefix of commands. An idle process gives way at once, where a nice one may finish its time slice.
 IDLE = ["chrt", "--idle", "0"]
+# For builds and simulators, which take what cores are left. On a small machine that takes longer.
+LONGEST_JOB_S = 70 * 60 * max(1, 32 // CORES)
 HARNESS_SUMMARY = re.compile(r"^test result: \w+\. (\d+) passed; (\d+) failed", re.MULTILINE)
 OMISSION = re.compile(r"^skipped: .*|.*NOT checked.*", re.MULTILINE)
 
@@ -35,6 +40,8 @@ class Job:
     is_always_printed: bool = False
     # Whether its output has the summaries of Rust's test harness, which count many tests.
     has_summaries: bool = False
+    # It is killed after so long, and has then failed.
+    deadline_s: float = LONGEST_JOB_S
 
     def __str__(self) -> str:
         return f"{self.suite} {self.test}".strip()
@@ -42,13 +49,19 @@ class Job:
     def weight(self) -> Weight:
         return weight_of(self.suite)
 
+    def confine(self, cores: list[int]) -> None:
+        """Lets it run only on these cores, in namespaces of its own, and until its suite's deadline."""
+        network = ["--online"] if self.weight().is_online else []
+        self.command = ["taskset", "-c", ",".join(map(str, cores)), APART, *network, *self.command]
+        self.deadline_s = min(self.deadline_s, self.weight().deadline_s())
+
 
 @dataclass
 class Outcome:
     job: Job
     began_s: float
     took_s: float
-    # It leaves out processes that the job did not wait for, such as those of `local up`.
+    # It leaves out processes that still ran when the job ended.
     cpu_s: float
     passed: int
     failed: int
@@ -105,10 +118,14 @@ class Runner:
             )
         with self.lock:
             self.running[job] = (process.pid, began_s)
+        deadline = threading.Timer(job.deadline_s, self.end_overdue, [job])
+        deadline.daemon = True
+        deadline.start()
         if read_line and process.stdout:
             for line in process.stdout:
                 read_line(line)
         _, status, usage = os.wait4(process.pid, 0)
+        deadline.cancel()
         process.returncode = os.waitstatus_to_exitcode(status)
         with self.lock:
             del self.running[job]
@@ -125,22 +142,31 @@ class Runner:
         self.record(Outcome(job, began_s, self.now_s() - began_s, cpu_s, passed, failed, kept_log))
         return not failed
 
-    def run_by_weight(self, jobs: list[Job]) -> None:
-        """Runs the slowest suites' jobs first, and no more at once than the cores can carry.
+    def end_overdue(self, job: Job) -> None:
+        self.say(f"{job} has passed its deadline of {job.deadline_s:.0f} s.")
+        self.end(job)
 
-        A suite gets half of the cores at most, so that tests which need the same thing do not all run together.
-        """
+    def end(self, job: Job) -> None:
+        """Kills a job, if it still runs. A confined one takes all of its processes along."""
+        with self.lock, suppress(KeyError, ProcessLookupError):
+            os.kill(self.running[job][0], signal.SIGKILL)
+
+    def run_by_weight(self, jobs: list[Job]) -> None:
+        """Runs the slowest suites' jobs first, each confined to cores that no other of them has."""
         self.expect(jobs)
         waiting = sorted(jobs, key=lambda job: -job.weight().longest_s)
-        started: dict[Future[bool], Job] = {}
-        with ThreadPoolExecutor(max(1, len(jobs))) as threads:
+        cores = Cores(ALL_CORES)
+        started: dict[Future[bool], tuple[str, list[int]]] = {}
+        with ThreadPoolExecutor(CORES) as threads:
             while waiting or started:
-                while job := next_to_start(waiting, list(started.values())):
-                    waiting.remove(job)
-                    started[threads.submit(self.run, job)] = job
+                while (place := cores.next_to_start([job.suite for job in waiting])) is not None:
+                    job = waiting.pop(place)
+                    taken = cores.take(job.suite)
+                    job.confine(taken)
+                    started[threads.submit(self.run, job)] = (job.suite, taken)
                 for ended in wait(started, return_when=FIRST_COMPLETED).done:
                     ended.result()
-                    del started[ended]
+                    cores.give_back(*started.pop(ended))
 
     def record(self, outcome: Outcome) -> None:
         suite = outcome.job.suite
@@ -186,15 +212,3 @@ class Runner:
         failed = sum(outcome.failed for outcome in outcomes)
         self.say(f"{sum(outcome.passed for outcome in outcomes)} passed, {failed} failed")
         return failed == 0
-
-
-def next_to_start(waiting: list[Job], running: list[Job]) -> Job | None:
-    """The first job whose suite may take more cores, if the machine has those. No lighter one may pass it."""
-    taken: dict[str, float] = defaultdict(float)
-    for job in running:
-        taken[job.suite] += job.weight().cores
-    for job in waiting:
-        cores = job.weight().cores
-        if job.suite not in taken or taken[job.suite] + cores <= CORES / 2:
-            return job if not running or sum(taken.values()) + cores <= CORES else None
-    return None

@@ -1,27 +1,28 @@
 """What scripts/check.sh runs, and in which order.
 
-The build comes first, beside the checks that need none. Then the tests share the cores by their weights, since most
-have real clocks and fail if they are starved. What has no clock runs beside them at a low priority, in the time that
+The build comes first, beside the checks that need none. Then each test gets cores of its own, since most have real
+clocks and fail if they are starved. What has no clock runs beside them at idle priority, only in the time that
 they leave: the simulators from the moment they are built, and clippy, rustdoc and the planted bugs after the build.
 """
 
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 from harnesses import THREADS, Executable
-from jobs import CORES, IDLE, NICE, ROOT, Job, Runner
+from jobs import APART, CORES, IDLE, ROOT, Job, Runner
 from weights import QUICK_TARGETS, SIMULATIONS, WEIGHTS
 
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 WORKSPACE = ["--release", "--locked", "--workspace"]
+GO_MODULES = ["crates/kafka-server/tests/clients/go", "examples/clients/kafka/go"]
 PROGRESS_INTERVAL_S = 120
 # Most take every core, but end with a few long seeds, and some run their seeds in turn.
 SIMULATIONS_AT_ONCE = 2
@@ -58,8 +59,13 @@ def checks_of_the_binaries() -> list[Job]:
     ]
 
 
+def go_modules() -> list[Job]:
+    folders = GO_MODULES if shutil.which("go") else []
+    return [Job("go-modules", ["go", "build", "-buildvcs=false", "-o", os.devnull], folder=ROOT / folder) for folder in folders]
+
+
 def clippy(options: list[str]) -> Job:
-    return Job("clippy", [*NICE, "cargo", "clippy", *WORKSPACE, "--all-targets", *options, "--", "-D", "warnings"])
+    return Job("clippy", [*IDLE, "cargo", "clippy", *WORKSPACE, "--all-targets", *options, "--", "-D", "warnings"])
 
 
 class Check:
@@ -112,7 +118,8 @@ class Check:
     def run_all(self) -> None:
         for job in [*checks_of_the_source(), Job("licences", ["scripts/licences.sh"])]:
             self.start(job)
-        downloads: list[Future[bool]] = []
+        # Tests have no network, so what they need is fetched first.
+        downloads = [self.start(*go_modules())]
 
         def take(executable: Executable) -> None:
             self.take_tests(executable)
@@ -132,11 +139,11 @@ class Check:
         # Tests need the other cores from now on.
         os.environ["CARGO_BUILD_JOBS"] = str(max(1, CORES // 2))
         # These take turns at cargo's lock. The tests run without cargo, so that holds up none of them.
-        self.start(Job("planted-bugs", [*NICE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))
-        rustdoc = [*NICE, "cargo", "doc", *WORKSPACE, "--no-deps"]
+        self.start(Job("planted-bugs", [*IDLE, "scripts/planted-bugs.sh", "--sample", "12"], is_always_printed=True))
+        rustdoc = [*IDLE, "cargo", "doc", *WORKSPACE, "--no-deps"]
         self.start(clippy([]), Job("rustdoc", rustdoc, environment={"RUSTDOCFLAGS": "-D warnings"}))
         doctests = ["cargo", "test", *WORKSPACE, "--no-fail-fast", "--doc"]
-        self.start(Job("doctests", doctests, environment={"RUST_TEST_THREADS": THREADS}, has_summaries=True))
+        self.start(Job("doctests", [*IDLE, APART, *doctests], environment={"RUST_TEST_THREADS": THREADS}, has_summaries=True))
         for download in downloads:
             download.result()
         self.runner.run_by_weight([*checks_of_the_binaries(), *self.tests])
@@ -149,9 +156,8 @@ class Check:
     def abort(self, status: int) -> None:
         """Ends the running jobs and this process, without waiting for its other threads."""
         with self.runner.lock:
-            for pid, _ in self.runner.running.values():
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGTERM)
+            for job in self.runner.running:
+                self.runner.end(job)
             os._exit(status)
 
 
@@ -160,6 +166,8 @@ def main() -> bool:
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda received, _: check.abort(128 + received))
     threading.Thread(target=check.show_progress, daemon=True).start()
+    if subprocess.run([APART, "--can"], check=False).returncode:
+        check.runner.say("skipped: namespaces for each test, as this user may make none, or `ip` is missing")
     check.runner.print_heading()
     try:
         is_fast = "--fast" in sys.argv

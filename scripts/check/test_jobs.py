@@ -1,11 +1,15 @@
 """The check must notice every failure, and must not crowd the cores."""
 
+import socket
+import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
 from unittest.mock import patch
 
-from jobs import Job, Runner, next_to_start
+from cores import Cores
+from jobs import APART, Job, Runner
 from weights import WEIGHTS, Weight
 
 
@@ -50,13 +54,36 @@ class Verdicts(unittest.TestCase):
         has_passed, said = self.report(shell(f"{summary(2, 0)}; kill -KILL $$", has_summaries=True))
         self.assertEqual((has_passed, said[-1]), (False, "2 passed, 1 failed"))
 
+    def test_a_job_that_hangs_is_ended_and_has_failed(self):
+        has_passed, said = self.report(shell("exec sleep 1000", deadline_s=0.1))
+        self.assertEqual((has_passed, said[-1]), (False, "0 passed, 1 failed"))
+        self.assertIn("has passed its deadline", said[0])
 
-@patch("jobs.CORES", 8)
-@patch.dict(WEIGHTS, light=Weight(1), heavy=Weight(2), huge=Weight(20))
+    @patch.dict(WEIGHTS, suite=Weight(1))
+    def test_a_job_sees_only_its_own_cores(self):
+        self.assertTrue(self.report(shell('test "$(nproc)" = 1'))[0])
+
+
+@unittest.skipIf(subprocess.run([APART, "--can"], check=False).returncode, "this user may make no namespaces")
+class Namespaces(unittest.TestCase):
+    def test_a_job_may_take_a_port_that_is_in_use(self):
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            listen = f"import socket; socket.create_server({server.getsockname()})"
+            subprocess.run([APART, sys.executable, "-c", listen], check=True)
+
+    def test_no_process_outlives_its_job(self):
+        # The output ends only once every process that holds it has.
+        subprocess.run([APART, "sh", "-c", "setsid sleep 1000 &"], stdout=subprocess.PIPE, timeout=500, check=True)
+
+
+@patch.dict(WEIGHTS, new=Weight(1), light=Weight(1), heavy=Weight(2), huge=Weight(20))
 class Schedule(unittest.TestCase):
     def next_suite(self, waiting, running):
-        job = next_to_start([Job(suite, []) for suite in waiting], [Job(suite, []) for suite in running])
-        return job and job.suite
+        cores = Cores(range(8))
+        taken = [core for suite in running for core in cores.take(suite)]
+        self.assertEqual(len(taken), len(set(taken)))
+        place = cores.next_to_start(waiting)
+        return None if place is None else waiting[place]
 
     def test_a_suite_takes_half_of_the_cores_at_most(self):
         self.assertEqual(self.next_suite(["heavy", "light"], ["heavy"]), "heavy")

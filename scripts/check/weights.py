@@ -9,25 +9,31 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Weight:
-    # The cores that are set aside for each test, with room for its bursts.
-    cores: float = 1
-    # About how long the longest test takes. It only decides the order.
+    # The cores that each test has to itself. It sees no others, and threads can race only on two or more.
+    cores: int = 2
+    # About how long the longest test takes. That decides the order, and the deadline.
     longest_s: int = 20
     # Whether all its tests run in one process, for which `cores` then stands.
     is_whole: bool = False
+    # Whether it installs packages, and so keeps the machine's network. Such a script calls scripts/apart.sh for the rest.
+    is_online: bool = False
+
+    def deadline_s(self) -> int:
+        """Far beyond any test's own limits, so that only one that hangs meets it."""
+        return 900 + 3 * self.longest_s
 
 
 WEIGHTS = {
-    "operations": Weight(2, 600),
-    "independent": Weight(3, 500),
-    "known-bugs": Weight(4, 500),
-    "power-cuts": Weight(2, 400),
-    "outputs-and-timers": Weight(2, 150),
-    "scopes-and-indexes": Weight(2, 150),
+    "operations": Weight(2, 600, is_online=True),
+    "independent": Weight(3, 500, is_online=True),
+    "known-bugs": Weight(4, 500, is_online=True),
+    "power-cuts": Weight(2, 400, is_online=True),
+    "outputs-and-timers": Weight(2, 150, is_online=True),
+    "scopes-and-indexes": Weight(2, 150, is_online=True),
     "random-programs": Weight(2, 150),
-    "old-ledgers": Weight(2, 500),
-    "formats": Weight(1, 200),
-    "release": Weight(1, 200),
+    "old-ledgers": Weight(2, 500, is_online=True),
+    "formats": Weight(1, 200, is_online=True),
+    "release": Weight(1, 200, is_online=True),
     # Their tests share a broker, or a program that they build.
     "kafka-connector/kafka_log": Weight(7, 400, is_whole=True),
     "kafka/brokers": Weight(8, 200, is_whole=True),
@@ -47,7 +53,7 @@ WEIGHTS = {
     "cli/witnesses": Weight(1, 200),
     "cli/local": Weight(1, 200),
     "cli/embedded": Weight(1, 100),
-    "ledgerline/poison": Weight(0.5, 200),
+    "ledgerline/poison": Weight(1, 200),
     "ledgerline/outputs": Weight(1, 200),
     "ledgerline/divergence": Weight(1, 100),
     "checkpoints/checkpoint_store": Weight(1, 100),

@@ -22,10 +22,11 @@ from pathlib import Path
 import features
 import scopes
 import small_examples
+import sql_application
 from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, tables, vectors
 
 # The upgrade steps of CHANGELOG.md, as flags of the first start.
-FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": [], "0.2.0": [], "b4edeaf4": []}
+FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": [], "0.2.0": [], "b4edeaf4": [], "8be6bd15": []}
 PORT_BLOCK = 8
 
 
@@ -72,17 +73,21 @@ def check_refusal(earlier: Path, ledger: Ledger, out: Path) -> None:
         commands.append(["serve", "--dir", ledger.folder])
     for words in commands:
         ended = subprocess.run([earlier, *words], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-        assert ended.returncode == 1 and "format 8" in ended.stderr, f"{earlier} {words}: {ended.stderr}"
+        assert ended.returncode == 1 and "format 9" in ended.stderr, f"{earlier} {words}: {ended.stderr}"
 
 
 def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
     release, *example, kind, _ = archive.name.split("-")
-    binary = binary.with_name(example[0]) if example else binary
+    is_sql = example == ["sql"]
+    binary = binary.with_name(example[0]) if example and not is_sql else binary
     subprocess.run(["tar", "-xf", archive, "--xattrs", "--no-same-owner", "-C", site], check=True)
     sent = json.loads((site / "sent.json").read_text())
     port = reserve_ports(Cluster.PORTS)
     ledger, copy = KINDS[kind](binary, site / "ledger", port), Embedded(binary, site / "copy", port)
     try:
+        if is_sql:
+            sql_application.check(ledger, sent, site)
+            return
         if binary.name in small_examples.EXAMPLES:
             small_examples.check(ledger, sent, site)
             return
@@ -99,6 +104,7 @@ def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
         later = finish(ledger, len(sent["answers"]), site / "final")
         if isinstance(ledger, Cluster):
             ledger.run("verify", "--config", ledger.config, "--from", VECTORS / "genesis")
+        ledger.finish_upgrade()
         ledger.restart()
         check_answers(ledger, sent["answers"] + later)
         ledger.kill_nodes()

@@ -84,6 +84,11 @@ class Ledger:
     def export(self, out: Path, *flags: str) -> None:
         self.run("snapshot", "export", "--config", self.config, "--out", out, *flags)
 
+    def finish_upgrade(self) -> None:
+        """Raises the ledger to its binary's format, once that build has taken over."""
+        wait_until("the upgrade can be finished", lambda: "upgrade finish" in self.run("upgrade", "status", "--config", self.config))
+        self.run("upgrade", "finish", "--config", self.config)
+
     def is_ready(self) -> bool:
         with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{self.http}/readyz", timeout=5):
             return True

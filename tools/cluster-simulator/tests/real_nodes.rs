@@ -2,7 +2,12 @@
 
 #![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
+use std::iter::repeat;
+use std::ops::Range;
 use std::process::Command;
+
+/// How many times its first seeds a test may run, to show a rare path often enough.
+const MOST_ROUNDS: usize = 4;
 
 /// Returns what the simulator printed, if every seed passed.
 fn simulate(arguments: &[&str]) -> String {
@@ -17,6 +22,22 @@ fn count_of(text: &str, path: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_suffix(path)?.trim().parse().ok())
 }
 
+/// Runs `seeds`, and then as many again while some paths have been shown less often than their demand asks.
+/// Every change draws the seeds anew, so no fixed ones are sure to show a rare path. All that run must pass.
+fn simulate_until_shown(seeds: Range<u64>, flags: &[&str], demands: &[(&[&str], u64)]) {
+    let mut texts: Vec<String> = Vec::new();
+    let mut next = seeds.clone();
+    loop {
+        texts.push(simulate(&[&[format!("{next:?}").as_str()], flags].concat()));
+        let count = |path| texts.iter().filter_map(|text| count_of(text, path)).sum::<u64>();
+        let mut paths = demands.iter().flat_map(|(paths, least)| paths.iter().zip(repeat(*least)));
+        let Some((rare, _)) = paths.find(|(path, least)| count(path) < *least) else { return };
+        assert!(texts.len() < MOST_ROUNDS, "the seeds show `{rare}` only {} times", count(rare));
+        next = next.end..next.end + (seeds.end - seeds.start);
+    }
+}
+
+/// For what most or all seeds show.
 fn expect_paths(text: &str, paths: &[&str], least: u64) {
     for what in paths {
         let count = count_of(text, what);
@@ -26,7 +47,6 @@ fn expect_paths(text: &str, paths: &[&str], least: u64) {
 
 #[test]
 fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
-    let text = simulate(&["0..200"]);
     let rare_paths = [
         "clock leaps",
         "copies expired",
@@ -57,22 +77,18 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "state stores reopened",
         "state syncs",
         "tables that left RocksDB",
+        "tables that turned to inserts",
         "tables written out",
         "twins",
         "unsynced writes lost",
         "versions activated",
     ];
-    expect_paths(&text, &rare_paths, 10);
-
-    // This path is too rare for 200 seeds to show it ten times.
-    let (path, texts) = ("tables that turned to inserts", [text, simulate(&["200..400"])]);
-    let count: u64 = texts.iter().filter_map(|text| count_of(text, path)).sum();
-    assert!(count >= 10, "the seeds show `{path}` only {count} times");
+    simulate_until_shown(0..200, &[], &[(&rare_paths, 10)]);
+    simulate(&["200..400"]);
 }
 
 #[test]
 fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_servers() {
-    let text = simulate(&["0..100", "--liveness"]);
     let rare_paths = [
         "bare majorities",
         "log servers called back",
@@ -82,25 +98,38 @@ fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_s
         "reads of a trimmed order log",
         "sleepers",
     ];
-    expect_paths(&text, &rare_paths, 3);
+    simulate_until_shown(0..100, &["--liveness"], &[(&rare_paths, 3)]);
 }
 
 #[test]
 fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
-    let text = simulate(&["0..100", "--change-lanes"]);
-    expect_paths(&text, &["keys reused", "lanes added", "lanes retired", "order logs resumed"], 10);
+    simulate_until_shown(
+        0..100,
+        &["--change-lanes"],
+        &[(&["keys reused", "lanes added", "lanes retired", "order logs resumed"], 10)],
+    );
 }
 
 #[test]
 fn kafka_clients_of_real_nodes_get_every_promise_under_faults_and_while_lanes_change() {
-    let text = simulate(&["0..40", "--native", "--small-limits"]);
-    expect_paths(
-        &text,
-        &["produced batches acknowledged", "sequences used again", "state syncs", "pieces spilled"],
-        10,
+    simulate_until_shown(
+        0..40,
+        &["--native", "--small-limits"],
+        &[(
+            &[
+                "produced batches acknowledged",
+                "sequences used again",
+                "state syncs",
+                "pieces spilled",
+            ],
+            10,
+        )],
     );
-    let text = simulate(&["0..40", "--native", "--change-lanes"]);
-    expect_paths(&text, &["produced batches acknowledged", "lanes added", "lanes retired"], 10);
+    simulate_until_shown(
+        0..40,
+        &["--native", "--change-lanes"],
+        &[(&["produced batches acknowledged", "lanes added", "lanes retired"], 10)],
+    );
 }
 
 /// The simulated producers accept `REQUEST_TIMED_OUT` only where something may stall the ledger.
@@ -118,13 +147,15 @@ fn results_keep_their_true_dates_while_all_clocks_are_set_back() {
 
 #[test]
 fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
-    let text = simulate(&["0..24", "--pages", "--small-limits"]);
-    expect_paths(&text, &["full pages", "last pages"], 50);
+    simulate_until_shown(
+        0..24,
+        &["--pages", "--small-limits"],
+        &[(&["full pages", "last pages"], 50)],
+    );
 }
 
 #[test]
 fn every_promise_holds_for_real_nodes_in_slices_and_spills_and_under_backpressure() {
-    let text = simulate(&["0..100", "--small-limits"]);
     let rare_paths = [
         "backpressure for a checkpoint",
         "backpressure for the publisher",
@@ -134,14 +165,19 @@ fn every_promise_holds_for_real_nodes_in_slices_and_spills_and_under_backpressur
         "kept payloads spilled",
         "pieces spilled",
     ];
-    expect_paths(&text, &rare_paths, 10);
+    simulate_until_shown(0..100, &["--small-limits"], &[(&rare_paths, 10)]);
 }
 
 #[test]
 fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
-    let text = simulate(&["0..60", "--zones"]);
-    expect_paths(&text, &["zones crashed", "zones cut off", "zones done without"], 10);
-    expect_paths(&text, &["idle ledgers measured"], 3);
+    simulate_until_shown(
+        0..60,
+        &["--zones"],
+        &[
+            (&["zones crashed", "zones cut off", "zones done without"], 10),
+            (&["idle ledgers measured"], 3),
+        ],
+    );
 }
 
 #[test]
@@ -168,8 +204,11 @@ fn every_promise_holds_while_two_releases_are_mixed_under_faults_and_the_upgrade
     let text = simulate(&["0..40", "--upgrade"]);
     expect_paths(&text, &["upgrades finished"], 40);
     expect_paths(&text, &["old binaries turned away"], 3);
-    let text = simulate(&["40..60", "--upgrade", "--native", "--backup"]);
-    expect_paths(&text, &["upgrades finished", "moments restored"], 10);
+    simulate_until_shown(
+        40..60,
+        &["--upgrade", "--native", "--backup"],
+        &[(&["upgrades finished", "moments restored"], 10)],
+    );
 }
 
 #[test]
@@ -183,32 +222,30 @@ fn no_event_waits_half_a_second_while_a_release_goes_forward_back_and_forward() 
 
 #[test]
 fn an_idle_ledger_asks_its_store_hardly_anything() {
-    let text = simulate(&["200..208", "--zones", "--native"]);
-    expect_paths(&text, &["idle ledgers measured"], 1);
+    simulate_until_shown(200..208, &["--zones", "--native"], &[(&["idle ledgers measured"], 1)]);
 }
 
 #[test]
 fn no_record_is_lost_while_log_servers_change_and_the_store_moves_beside_a_dropped_voter() {
-    let text = simulate(&["0..24", "--change-log", "--change-lanes"]);
     let paths = [
         "changes beside a dead log server",
         "commands delayed",
         "pairs' voters away in turn",
         "stores moved",
     ];
-    expect_paths(&text, &paths, 5);
+    simulate_until_shown(0..24, &["--change-log", "--change-lanes"], &[(&paths, 5)]);
 }
 
 #[test]
 fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
     for mode in ["--pages", "--native", "--change-lanes"] {
-        // Only about one seed in three has a follower overtaken, and every change draws them anew.
-        let text = simulate(&["0..50", "--backup", mode]);
-        expect_paths(&text, &["moments restored", "followers killed"], 13);
-        expect_paths(
-            &text,
-            &["followers overtaken", "leases waited out", "returns after a fence"],
-            5,
+        simulate_until_shown(
+            0..50,
+            &["--backup", mode],
+            &[
+                (&["moments restored", "followers killed"], 13),
+                (&["followers overtaken", "leases waited out", "returns after a fence"], 5),
+            ],
         );
     }
 }

@@ -213,7 +213,7 @@ impl CheckpointStore {
         let is_useful = |name: &LayerName, table| {
             let is_in_range = name.holds(table) && from(table) < Some(name.to) && name.to <= epoch;
             is_in_range
-                && !precedes_index(name, table)
+                && (!precedes_index(name, table) || planted!("deltas-lead-to-an-added-index"))
                 && overlap(&name.slots, &slots)
                 && !name.is_superseded(table, &all, horizon(table))
         };

@@ -110,7 +110,7 @@ fn the_vectors_pass_through_any_node_and_one_that_slept_reads_nothing_stale() {
     cluster.check_vectors(early, &nodes);
 
     let (sleeper, awake) = nodes.split_first().unwrap();
-    kill_process(sleeper.pid, Signal::STOP).unwrap();
+    assert!(ledgerline_local::rig::signal(sleeper.pid.as_raw_pid() as u32, Signal::STOP));
     for some in late.chunks(20) {
         cluster.check_vectors(some, awake);
         cluster.post(&awake[0], "/v1/checkpoints?wait_ms=300000", "");

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_local::{Ports, Reaper, TempDir};
 use serde_json::Value;
@@ -82,10 +82,7 @@ impl Cluster {
         let mut processes = listing["processes"].as_array().unwrap().iter();
         let process = processes.find(|process| process["name"] == name).unwrap();
         assert_eq!(process["role"] == "log", name.starts_with("log-"));
-        let pid = process["pid"].to_string();
-        assert!(Command::new("kill").args(["-KILL", &pid]).status().unwrap().success());
-        let http = process["http"].as_str().unwrap();
-        eventually("it has ended", || std::net::TcpStream::connect(http).is_err());
+        assert!(ledgerline_local::send_signal("KILL", process["pid"].as_u64().unwrap() as u32));
     }
 
     fn wipe(&self, name: &str) {
@@ -117,11 +114,7 @@ impl Drop for Cluster {
 }
 
 fn eventually(what: &str, holds: impl Fn() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    ledgerline_local::rig::wait_until(what, PATIENCE, holds);
 }
 
 #[track_caller]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_local::{Ports, TempDir};
 use reqwest::Method;
@@ -81,12 +81,8 @@ fn client_trusting(ca: &str) -> Client {
 }
 
 #[track_caller]
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, PATIENCE, holds);
 }
 
 /// Tries every route that the API describes, so that a later one is covered too.
@@ -216,8 +212,7 @@ fn a_running_cluster_moves_to_a_new_authority_and_new_tokens() {
     // These two now need peers that trust the new authority.
     for name in ["log-0", "node-0-1"] {
         let pid = &processes.iter().find(|it| it["name"] == name).unwrap()["pid"];
-        let pid = rustix::process::Pid::from_raw(pid.as_i64().unwrap() as i32).unwrap();
-        rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
+        assert!(ledgerline_local::send_signal("KILL", pid.as_u64().unwrap() as u32));
     }
     eventually("they are down", || !is_healthy(get(&new, &new_token, node, "/v1/overview")));
     folder.succeeds("local up --dir cluster");

@@ -10,7 +10,7 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -18,7 +18,6 @@ use crate::{BUCKET, Lifetime, Ports, Service, TestCluster, bring_up, find, log_t
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(300);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const TUNING: &str =
     "memory_mib = 256\nallow_exceeding_memory = true\ncores = 2\ncheckpoint_interval_ms = 1000";
 
@@ -241,11 +240,7 @@ impl TestNode {
     }
 
     fn wait_until(&self, what: &str, holds: impl Fn() -> bool) {
-        let deadline = Instant::now() + PATIENCE;
-        while !holds() {
-            assert!(Instant::now() < deadline, "gave up waiting until {} {what}", self.name);
-            std::thread::sleep(POLL_INTERVAL);
-        }
+        crate::rig::wait_until(&format!("{} {what}", self.name), PATIENCE, holds);
     }
 
     fn config_file(&self) -> PathBuf {

@@ -12,6 +12,7 @@
 //!
 //! - `TestCluster` wraps all of that with free ports, faults and clean-up.
 //! - `TestLedger` adds the nodes of an application.
+//! - `rig` waits for conditions, and for signals to take effect.
 //! - `TempDir` is a folder whose logs outlive a failed test.
 //! - `Brakes` slows a broker's network, host or disk.
 
@@ -29,6 +30,8 @@ mod mend;
 mod notes;
 mod ports;
 mod process;
+#[cfg(feature = "harness")]
+pub mod rig;
 mod secured;
 mod server;
 mod servers;
@@ -51,9 +54,9 @@ pub use ledger::{TestLedger, TestNode, sorted_rows};
 pub use mend::mend_kafka;
 pub use notes::{lose_notes, remove_notes_under};
 pub use ports::{Ports, port_is_free};
+pub use process::{Process, Reaper};
 #[cfg(feature = "harness")]
-pub use process::send_signal;
-pub use process::{Process, Reaper, await_stop};
+pub use rig::send_signal;
 pub use secured::KAFKA_USER;
 pub use server::{BUCKET, Role, Server, Size};
 pub use servers::Servers;

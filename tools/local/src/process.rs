@@ -51,7 +51,10 @@ impl Process {
     /// Freezes it, and returns only once it can answer nothing more.
     pub fn pause_and_wait(&self) {
         self.pause();
-        await_stop(self.pid);
+        let deadline = Instant::now() + KILL_PATIENCE;
+        while !has_stopped(self.pid) && Instant::now() < deadline {
+            sleep(Duration::from_millis(1));
+        }
     }
 
     /// Lets it go on, if it was paused.
@@ -101,35 +104,16 @@ impl Process {
     }
 }
 
-/// Returns once a process that was sent `SIGSTOP` can answer nothing more, or has ended. Only Linux says.
+/// Whether a process that was sent `SIGSTOP` can answer nothing more, or has ended. Only Linux says.
 ///
 /// Its threads go on until one of them gets a core and takes the signal.
-pub fn await_stop(pid: u32) {
-    let has_yet_to_stop = || {
-        let is_in = |state| thread_states(pid).any(|stat| stat.contains(state));
-        !is_in(") T ") && !is_in(") t ") && thread_states(pid).any(|stat| !stat.contains(") Z "))
-    };
-    let deadline = Instant::now() + KILL_PATIENCE;
-    while has_yet_to_stop() && Instant::now() < deadline {
-        sleep(Duration::from_millis(1));
-    }
-}
-
-/// Sends a signal by its name, as `kill` spells it, and [waits](await_stop) for a pause to take effect.
-/// Returns whether there was such a process.
-#[cfg(feature = "harness")]
-pub fn send_signal(name: &str, pid: u32) -> bool {
-    let name = name.trim_start_matches('-');
-    let arguments = ["-c", r#"kill -s "$0" "$1""#, name, &pid.to_string()];
-    let is_sent = Command::new("sh").args(arguments).status().is_ok_and(|status| status.success());
-    if name == "STOP" {
-        await_stop(pid);
-    }
-    is_sent
+pub(crate) fn has_stopped(pid: u32) -> bool {
+    let is_in = |state| thread_states(pid).any(|stat| stat.contains(state));
+    is_in(") T ") || is_in(") t ") || thread_states(pid).all(|stat| stat.contains(") Z "))
 }
 
 /// The `stat` file of each thread.
-fn thread_states(pid: u32) -> impl Iterator<Item = String> {
+pub(crate) fn thread_states(pid: u32) -> impl Iterator<Item = String> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
     threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
 }

@@ -386,12 +386,5 @@ impl Replica {
 }
 
 fn eventually<T>(find: impl Fn() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match find() {
-            Some(found) => return found,
-            None => assert!(Instant::now() < deadline, "it did not happen"),
-        }
-        std::thread::sleep(POLL_INTERVAL);
-    }
+    ledgerline_local::rig::wait_for("it happens", PATIENCE, find)
 }

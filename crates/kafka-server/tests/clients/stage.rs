@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_kafka_server::{Broker, Settings, TokioClock, serve};
 use ledgerline_local::Ports;
@@ -88,10 +88,6 @@ impl Stage {
 }
 
 #[track_caller]
-pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !is_so() {
-        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+pub fn wait_until(what: &str, is_so: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, PATIENCE, is_so);
 }

@@ -101,6 +101,8 @@ fn restore_the_moment_before_an_index(site: &Site) {
     thread::scope(|scope| {
         let activate = format!("version activate {CONFIG} --max-index-pause-s 1000");
         let command = scope.spawn(move || site.run(&activate));
+        // A failure opens it too, as the scope would otherwise wait for the command for ever.
+        let gate = tempfile::TempPath::try_from_path(site.path("node.closed")).unwrap();
         eventually("it is at the gate", || site.path("node.reached").exists().then_some(()));
         let last = site.get_once("/v1/status").1["engine"]["done"].as_u64().unwrap();
         await_backup(last);
@@ -109,7 +111,7 @@ fn restore_the_moment_before_an_index(site: &Site) {
         // Another follower goes on from there.
         _ = (follower.kill(), follower.wait());
         follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
-        fs::remove_file(site.path("node.closed")).unwrap();
+        gate.close().unwrap();
         command.join().unwrap().unwrap();
         let later = site.send([json!({"delete": 1})])[0]["epoch"].as_u64().unwrap();
         await_backup(later);

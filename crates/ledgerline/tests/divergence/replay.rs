@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline::{Event, Keys, Rejection, Transaction};
 use ledgerline_local::{Ports, Reaper, Service, TempDir, TestLedger, shut_down};
@@ -55,12 +55,8 @@ pub(crate) fn value_in(result: &str) -> u64 {
     serde_json::from_str::<Value>(result).unwrap()["value"].as_u64().unwrap()
 }
 
-pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+pub(crate) fn wait_until(what: &str, holds: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, PATIENCE, holds);
 }
 
 pub(crate) fn checkpoint_only_on_request(config: &Path) {

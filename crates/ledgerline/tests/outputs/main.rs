@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_local::sorted_rows;
 use serde_json::{Value, json};
@@ -475,13 +475,6 @@ fn epoch_of(site: &Site, snapshot: &str) -> u64 {
     site.json(&format!("{snapshot}/snapshot.json"))["epoch"].as_u64().unwrap()
 }
 
-fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        if let Some(found) = look() {
-            return found;
-        }
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        thread::sleep(Duration::from_millis(50));
-    }
+fn eventually<T>(what: &str, look: impl FnMut() -> Option<T>) -> T {
+    ledgerline_local::rig::wait_for(what, PATIENCE, look)
 }

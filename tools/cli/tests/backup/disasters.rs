@@ -110,6 +110,23 @@ fn a_time_gives_the_tables_as_they_were_then_also_if_the_ledger_was_idle() {
     assert!(site.path("p/wallets.parquet").exists());
 }
 
+/// Starts a copy of the interrupted restore as a supervisor would, with no flag.
+fn assert_is_whole_without_the_backup(site: &Site, traffic: &Traffic, last: u64) {
+    _ = fs::remove_dir_all(site.path("copy"));
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-r")
+            .args(["new", "copy"].map(|name| site.path(name)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let _ledger = site.serve("copy", "");
+    let export = site.export("--config copy/ledgerline.toml");
+    assert!(export.0 >= last);
+    assert_eq!(export, traffic.serial_run(export.0));
+}
+
 #[test]
 fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
     let (site, traffic) = (Site::new(), Traffic::new());
@@ -143,7 +160,9 @@ fn a_restore_that_is_killed_after_each_file_that_it_writes_can_be_repeated() {
         // The identity's second copy is written first, and counts from then on.
         let identities = ["new/checkpoints/ledger.json", "new/checkpoints/copies/ledger.json"];
         let has_identity = identities.iter().any(|path| site.path(path).exists());
-        if site.path("new/loading").exists() && !has_identity {
+        if has_identity {
+            assert_is_whole_without_the_backup(&site, &traffic, last);
+        } else if site.path("new/loading").exists() {
             site.refuses(&Site::serve_words("new", ""), "was interrupted");
         }
     }

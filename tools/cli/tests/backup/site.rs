@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_config::Config;
 use ledgerline_local::{Ports, Reaper, TempDir, sorted_rows};
@@ -25,15 +25,8 @@ pub const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const PORTS_PER_LEDGER: u16 = 32;
 
 #[track_caller]
-pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match look() {
-            Some(found) => return found,
-            None => assert!(Instant::now() < deadline, "gave up waiting until {what}"),
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
+pub fn eventually<T>(what: &str, look: impl FnMut() -> Option<T>) -> T {
+    ledgerline_local::rig::wait_for(what, PATIENCE, look)
 }
 
 #[track_caller]
@@ -59,10 +52,7 @@ pub struct Process(pub Child);
 
 impl Process {
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-        if signal == Signal::STOP {
-            ledgerline_local::await_stop(self.0.id());
-        }
+        assert!(ledgerline_local::rig::signal(self.0.id(), signal));
     }
 
     pub fn stop(mut self) {

@@ -15,7 +15,7 @@ mod readiness;
 mod restarts;
 mod stock;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_local::TestLedger;
 
@@ -24,11 +24,7 @@ use self::stock::PATIENCE;
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
 
 fn eventually(what: &str, holds: impl Fn() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+    ledgerline_local::rig::wait_until(what, PATIENCE, holds);
 }
 
 /// Begins some work while the only broker is frozen, and wakes that once a first request has timed out.

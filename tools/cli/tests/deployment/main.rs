@@ -106,12 +106,8 @@ impl Site {
 }
 
 #[track_caller]
-fn wait_until(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+fn wait_until(holds: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until("it happens", PATIENCE, holds);
 }
 
 fn end(mut child: Child) {

@@ -167,9 +167,7 @@ fn a_node_that_wakes_from_a_long_pause_drops_the_requests_in_its_sockets() {
     };
     let open = connect();
     server.client.get("/healthz");
-    kill_process(server.process.pid(), Signal::STOP).unwrap();
-    // The signal takes effect a moment later.
-    thread::sleep(Duration::from_millis(500));
+    assert!(ledgerline_local::rig::signal(server.process.pid().as_raw_pid() as u32, Signal::STOP));
     let waiting = [send(open, "open"), send(connect(), "unaccepted")];
     thread::sleep(Duration::from_secs(6));
     kill_process(server.process.pid(), Signal::CONT).unwrap();

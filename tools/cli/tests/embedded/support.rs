@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_local::TempDir;
 use reqwest::StatusCode;
@@ -35,15 +35,8 @@ pub fn with_few_files(most: u32, command: &Command) -> Command {
 }
 
 /// Polls until `look` finds something.
-pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match look() {
-            Some(found) => return found,
-            None => assert!(Instant::now() < deadline, "gave up waiting until {what}"),
-        }
-        std::thread::sleep(Duration::from_millis(5));
-    }
+pub fn eventually<T>(what: &str, look: impl FnMut() -> Option<T>) -> T {
+    ledgerline_local::rig::wait_for(what, PATIENCE, look)
 }
 
 /// Runs a command that must succeed, and returns what it printed.

@@ -122,8 +122,7 @@ fn a_node_that_stops_leaves_its_notes_in_no_other_ledgers_store() {
     site.succeeds("init --config new.toml --from tables");
     drop(log);
     let pid = Pid::from_child(&node.0);
-    kill_process(pid, Signal::STOP).unwrap();
-    ledgerline_local::await_stop(node.0.id());
+    assert!(ledgerline_local::rig::signal(node.0.id(), Signal::STOP));
     fs::rename(site.path("old"), site.path("gone")).unwrap();
     fs::rename(site.path("new"), site.path("old")).unwrap();
     [Signal::TERM, Signal::CONT].into_iter().for_each(|it| kill_process(pid, it).unwrap());

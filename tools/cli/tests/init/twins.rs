@@ -1,7 +1,7 @@
 //! A second process that runs for a moment under a live node's name.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_checkpoints::{CheckpointStore, Deposition};
 use ledgerline_config::Config;
@@ -11,12 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::site::Site;
 
 #[track_caller]
-pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+pub fn wait_until(what: &str, holds: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, Duration::from_secs(120), holds);
 }
 
 #[test]
@@ -40,8 +36,7 @@ fn a_node_writes_again_what_a_twin_has_replaced_in_the_store() {
     let build = last_build();
 
     // This is what a twin of another build leaves when it stops cleanly.
-    kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap();
-    ledgerline_local::await_stop(node.0.id());
+    assert!(ledgerline_local::rig::signal(node.0.id(), Signal::STOP));
     runtime.block_on(async {
         store.leave_token("node", 1).await.unwrap();
         store.note_build("node", 1, Epoch(0)).await.unwrap();

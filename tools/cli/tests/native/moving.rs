@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 use std::process::Command;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use crate::programs::Running;
 use crate::stage::{CONFIG, Site, json, wait_until};
@@ -29,8 +29,7 @@ fn a_ledger_leaves_its_kafka_with_its_tables_and_the_ids_that_it_has_seen() {
     let signal_all = |role: &str, signal| {
         let processes = listing["processes"].as_array().unwrap();
         for process in processes.iter().filter(|process| process["role"] == role) {
-            let pid = Pid::from_raw(process["pid"].as_i64().unwrap() as i32).unwrap();
-            kill_process(pid, signal).unwrap();
+            assert!(ledgerline_local::rig::signal(process["pid"].as_u64().unwrap() as u32, signal));
         }
     };
     signal_all("node", Signal::TERM);

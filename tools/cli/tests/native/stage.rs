@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_config::Config;
 use ledgerline_local::{Ports, Reaper, TempDir};
@@ -17,12 +17,8 @@ pub const PATIENCE: Duration = Duration::from_secs(240);
 pub const CONFIG: &str = "ledger/ledgerline.toml";
 
 #[track_caller]
-pub fn wait_until(what: &str, mut has_happened: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !has_happened() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+pub fn wait_until(what: &str, has_happened: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, PATIENCE, has_happened);
 }
 
 pub fn vectors() -> PathBuf {
@@ -122,11 +118,7 @@ impl Site {
     }
 
     pub fn signal(&self, signal: rustix::process::Signal) {
-        let embedded = rustix::process::Pid::from_child(self.embedded.as_ref().unwrap());
-        rustix::process::kill_process(embedded, signal).unwrap();
-        if signal == rustix::process::Signal::STOP {
-            ledgerline_local::await_stop(embedded.as_raw_pid() as u32);
-        }
+        assert!(ledgerline_local::rig::signal(self.embedded.as_ref().unwrap().id(), signal));
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

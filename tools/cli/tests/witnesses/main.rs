@@ -10,7 +10,7 @@ mod sleepers;
 mod store;
 mod topics;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -19,12 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
 const NODES: [&str; 2] = ["node-0-0", "node-0-1"];
 
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    ledgerline_local::rig::wait_until(what, PATIENCE, holds);
 }
 
 fn epoch_of(json: &str) -> u64 {

@@ -12,12 +12,13 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use ledgerline_local::Ports;
+use ledgerline_local::rig::{self, Signal};
 use ledgerline_order_log::{
     Client, ClientConfig, Lane, LogStatus, Member, Plan, Role, ServerStatus, notes_path,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -33,7 +34,6 @@ pub const LEDGER: u64 = 7;
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// How long to watch for something that must not happen.
 pub const A_WHILE: Duration = Duration::from_secs(3);
-const PORT: u16 = 27_100;
 
 pub struct Cluster {
     pub members: Vec<Member>,
@@ -52,6 +52,8 @@ pub struct Cluster {
     conditions: watch::Sender<Conditions>,
     dir: TempDir,
     tmpfs: TempDir,
+    /// Every server listens on it, each at an address of its own.
+    _port: Ports,
 }
 
 impl Cluster {
@@ -74,9 +76,9 @@ impl Cluster {
 
     pub async fn started(servers: usize, configured: usize, settings: Settings) -> Cluster {
         let (conditions, mut members, mut addresses) = (watch::Sender::default(), vec![], vec![]);
-        let (b, c) = (rand::random_range(1..255), rand::random());
+        let port = Ports::reserve(1).unwrap();
         for server in 0..servers {
-            let own = SocketAddrV4::new(Ipv4Addr::new(127, b, c, server as u8 + 1), PORT);
+            let own = SocketAddrV4::new(Ipv4Addr::new(127, 1, 0, server as u8 + 1), port.base());
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address =
                 if settings.is_bare { own.into() } else { listener.local_addr().unwrap() };
@@ -97,6 +99,7 @@ impl Cluster {
             conditions,
             dir: tempfile::tempdir().unwrap(),
             tmpfs: tempfile::tempdir_in("/dev/shm").unwrap(),
+            _port: port,
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster
@@ -197,7 +200,7 @@ impl Cluster {
 
     fn signal(&self, server: usize, signal: Signal) {
         if let Some(child) = &self.processes[server] {
-            kill_process(Pid::from_child(child), signal).unwrap();
+            assert!(rig::signal(child.id(), signal));
         }
     }
 

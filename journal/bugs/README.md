@@ -148,6 +148,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
 - [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
+- [A proxy that missed the replacement of all nodes never found the new ones](proxy-reads-its-file-once.md)
+- [Behind the proxy, a consumer with a rack got nothing after its node's pause](proxy-starves-rack-consumers.md)
+- [An orderly stop of the proxy ran events twice](proxy-stops-at-once.md)
+- [Connections without a token filled the proxy's memory](strangers-fill-the-proxy.md)
+- [The proxy sent events to another ledger](proxy-serves-another-ledger.md)
 - [Four connections with the `read` token had every post refused](readers-starve-the-writers.md)
 - [A large read that was refused could cost a large post a 504](refused-read-takes-the-posts-share.md)
 - [A stranger without a certificate deposed the order log's leaders](strangers-force-elections.md)

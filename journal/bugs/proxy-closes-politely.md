@@ -8,4 +8,4 @@ a mistake in its settings once it has gone on for a minute. It retries a reset f
 
 **The fix.** The proxy resets a connection that ends in an error before its first response. Until then the connection takes a third file.
 
-**The test.** `a_proxy_that_finds_no_node_resets_its_clients_connections`.
+**The test.** `a_proxy_resets_its_clients_connections_until_its_file_names_a_node`.

@@ -10,6 +10,8 @@ use ledgerline_protocol::topics::{EarlierProducers, PartitionId};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Marks;
+
 /// A node's broker ids begin at its number times this.
 pub(crate) const ID_STRIDE: u8 = 10;
 
@@ -18,6 +20,8 @@ pub(crate) const ID_STRIDE: u8 = 10;
 pub struct Cluster {
     /// The ledger's identity.
     pub ledger: u64,
+    /// What tells it from others, for the proxy.
+    pub marks: Marks,
     /// The producers of the ledgers before it.
     pub earlier_producers: EarlierProducers,
     /// This node's [number](Node::number).

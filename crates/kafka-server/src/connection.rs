@@ -19,10 +19,10 @@ use kafka_protocol::protocol::Encodable;
 
 use crate::access::{Login, Rights};
 use crate::groups::ConnectionNumber;
-use crate::memory::Allowance;
+use crate::memory::{Allowance, SMALL_RESPONSE_BYTES, admit_stranger};
 use crate::metadata::Software;
 use crate::produce::{Flows, Producing};
-use crate::wire::{Body, Call, request_memory_bytes};
+use crate::wire::{Body, Call};
 use crate::{Broker, Close, Response, Room, admin, fetch, groups, metadata, offsets, produce};
 
 /// librdkafka sends each partition's batch in a request of its own, every 5 ms.
@@ -30,12 +30,6 @@ const MOST_UNANSWERED: usize = 1024;
 /// The last part in so many of the room for produce requests is not for a connection that has over one in so many.
 const KEPT_PARTS: usize = 4;
 const CROWDING_PARTS: usize = 32;
-const MOST_LOGIN_BYTES: usize = 4 << 10;
-/// Kafka's own limit.
-const MOST_PRODUCE_BYTES: usize = 100 << 20;
-const MOST_OTHER_BYTES: usize = 4 << 20;
-/// A socket buffers a response of this size at once, so it needs no room.
-const SMALL_RESPONSE_BYTES: usize = 32 << 10;
 
 /// One client's connection, without its socket.
 pub struct Connection {
@@ -138,22 +132,9 @@ impl Connection {
     ) -> impl Fn(usize, [u8; 2]) -> BoxFuture<'static, Result<Room, Close>> + use<> {
         let (broker, allowance, grant) =
             (self.broker.clone(), self.allowance.clone(), self.grant().cloned());
-        move |size_bytes, key| {
-            let may_produce = grant.as_deref().is_some_and(Rights::may_produce);
-            let is_produce = may_produce && i16::from_be_bytes(key) == ApiKey::Produce as i16;
-            let (share, most_bytes) = match (&grant, &broker.memory) {
-                (None, _) => return future::ready(admit_stranger(size_bytes)).boxed(),
-                (_, memory) if is_produce => (memory.produce.clone(), MOST_PRODUCE_BYTES),
-                (_, memory) => (memory.requests.clone(), MOST_OTHER_BYTES),
-            };
-            let bytes = request_memory_bytes(is_produce, size_bytes);
-            if size_bytes > most_bytes || (!is_produce && size_bytes > share.bytes()) {
-                future::err(Close::TooLarge(size_bytes)).boxed()
-            } else if !is_produce && let Some(room) = allowance.try_take(bytes, &broker.memory) {
-                future::ok(room).boxed()
-            } else {
-                async move { Ok(share.take(bytes).await) }.boxed()
-            }
+        move |size_bytes, key| match &grant {
+            None => admit_stranger(size_bytes, key),
+            Some(grant) => allowance.admit(&broker.memory, grant.may_produce(), size_bytes, key),
         }
     }
 
@@ -302,11 +283,6 @@ impl Connection {
             key => return Err(Close::Unsupported(key as i16, call.version)),
         })
     }
-}
-
-/// A stranger's room comes with its seat.
-fn admit_stranger(size_bytes: usize) -> Result<Room, Close> {
-    (size_bytes <= MOST_LOGIN_BYTES).then(Room::default).ok_or(Close::TooLarge(size_bytes))
 }
 
 fn at_once(response: Result<Response, Close>) -> Pending {

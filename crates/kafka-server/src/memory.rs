@@ -14,8 +14,21 @@
 
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use kafka_protocol::messages::ApiKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::Close;
+use crate::wire::request_memory_bytes;
+
+pub(crate) const MOST_LOGIN_BYTES: usize = 4 << 10;
+/// Kafka's own limit on a request, which no node's response reaches.
+pub(crate) const MOST_FRAME_BYTES: usize = 100 << 20;
+/// For a request that is not Produce.
+const MOST_OTHER_BYTES: usize = 4 << 20;
+/// A socket buffers a response of this size at once, so it needs no room.
+pub(crate) const SMALL_RESPONSE_BYTES: usize = 32 << 10;
 /// Enough for a heartbeat, and for all that a producer asks beside its batches.
 pub(crate) const LEAST_ALLOWANCE_BYTES: usize = 8 << 10;
 /// Enough for a consumer's usual fetches and commits.
@@ -106,7 +119,30 @@ impl Allowance {
         Allowance { least: Share::new(LEAST_ALLOWANCE_BYTES), larger: OnceLock::new() }
     }
 
-    pub fn try_take(&self, bytes: usize, memory: &Memory) -> Option<Room> {
+    /// Waits for room for a request of a client that has logged in, by its size and its first two bytes.
+    pub fn admit(
+        &self,
+        memory: &Memory,
+        may_produce: bool,
+        size_bytes: usize,
+        key: [u8; 2],
+    ) -> BoxFuture<'static, Result<Room, Close>> {
+        let is_produce = may_produce && i16::from_be_bytes(key) == ApiKey::Produce as i16;
+        let (share, most_bytes) = match is_produce {
+            true => (memory.produce.clone(), MOST_FRAME_BYTES),
+            false => (memory.requests.clone(), MOST_OTHER_BYTES),
+        };
+        let bytes = request_memory_bytes(is_produce, size_bytes);
+        if size_bytes > most_bytes || (!is_produce && size_bytes > share.bytes()) {
+            future::err(Close::TooLarge(size_bytes)).boxed()
+        } else if !is_produce && let Some(room) = self.try_take(bytes, memory) {
+            future::ok(room).boxed()
+        } else {
+            async move { Ok(share.take(bytes).await) }.boxed()
+        }
+    }
+
+    fn try_take(&self, bytes: usize, memory: &Memory) -> Option<Room> {
         self.least.try_take(bytes).or_else(|| {
             if self.larger.get().is_none() {
                 let room = memory.allowances.try_take(LARGER_ALLOWANCE_BYTES)?;
@@ -115,6 +151,15 @@ impl Allowance {
             self.larger.get()?.0.try_take(bytes)
         })
     }
+}
+
+/// A stranger's room comes with its seat.
+pub(crate) fn admit_stranger(
+    size_bytes: usize,
+    _key: [u8; 2],
+) -> BoxFuture<'static, Result<Room, Close>> {
+    let room = (size_bytes <= MOST_LOGIN_BYTES).then(Room::default);
+    future::ready(room.ok_or(Close::TooLarge(size_bytes))).boxed()
 }
 
 pub(crate) struct Memory {

@@ -23,6 +23,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use crate::cluster::ID_STRIDE;
 use crate::connection::Asker;
+use crate::marks::MARKS_TAG;
 use crate::produce::NO_TRANSACTIONS;
 use crate::wire::text;
 use crate::{Cluster, Node, Topic};
@@ -106,8 +107,11 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
     let brokers = Vec::from_iter(brokers);
     let is_padded = ids > 1 || brokers.len() > MOST_UNPADDED_BROKERS;
     let padding = is_padded.then(|| Bytes::from(vec![0; PADDING_BYTES * brokers.len()]));
+    let padding = padding.map(|zeros| (PADDING_TAG, zeros));
+    let wants_marks = request.unknown_tagged_fields.contains_key(&MARKS_TAG);
+    let marks = wants_marks.then(|| (MARKS_TAG, cluster.marks.encode()));
     MetadataResponse::default()
-        .with_unknown_tagged_fields(padding.map(|it| (PADDING_TAG, it)).into_iter().collect())
+        .with_unknown_tagged_fields(padding.into_iter().chain(marks).collect())
         .with_cluster_id(Some(text(cluster.name())))
         .with_controller_id(controller(&cluster))
         .with_brokers(brokers)

@@ -112,6 +112,26 @@ impl Call {
         Ok(Call { key, version, correlation_id: i32::from_be_bytes([c0, c1, c2, c3]) })
     }
 
+    /// For a request of the proxy's own.
+    pub fn new(key: ApiKey, version: i16) -> Call {
+        Call { key, version, correlation_id: 0 }
+    }
+
+    /// A request's frame, without its length.
+    pub fn request(self, client_id: StrBytes, body: &impl Encodable) -> Result<Bytes, Close> {
+        let header = RequestHeader::default()
+            .with_request_api_key(self.key as i16)
+            .with_request_api_version(self.version)
+            .with_correlation_id(self.correlation_id)
+            .with_client_id(Some(client_id));
+        let mut frame = BytesMut::new();
+        header
+            .encode(&mut frame, self.key.request_header_version(self.version))
+            .and_then(|()| body.encode(&mut frame, self.version))
+            .map_err(|error| Close::Unencodable(error.to_string()))?;
+        Ok(frame.freeze())
+    }
+
     pub fn is_served(self) -> bool {
         SERVED.iter().any(|(key, versions)| *key == self.key && versions.contains(&self.version))
     }

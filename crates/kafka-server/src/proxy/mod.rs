@@ -2,9 +2,12 @@
 //!
 //! Stock clients wait 20 to 60 s for a silent broker. So each node has a port here, its *home*, and
 //! metadata names those ports. `probe` watches the nodes, `routes` says which one should serve a port,
-//! and `session` moves a connection there, if `requests` allows that.
+//! and `session` moves a connection there, if `requests` allows that. `client` serves the client's end with
+//! a node's own guards, and `ownership` keeps every `link` away from other ledgers.
 
+mod client;
 mod link;
+mod ownership;
 mod probe;
 mod requests;
 mod routes;
@@ -16,27 +19,57 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_config::LONGEST_PAUSE;
+use ledgerline_config::{Config, LONGEST_PAUSE};
 use ledgerline_security::pauses::Pauses;
 use ledgerline_security::resources::share_of_files;
-use ledgerline_security::{Acceptor, Connector, Secret};
+use ledgerline_security::{Acceptor, Connector, Secret, Strangers};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::sleep;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
+use self::ownership::Ownership;
 use self::routes::Routes;
-use crate::listener::accept;
+use crate::Whereabouts;
+use crate::memory::Memory;
+use crate::newcomers::{Crowd, STRANGER_PATIENCE, accept, seats_for_strangers};
 
-const CROWDED_PAUSE: Duration = Duration::from_millis(100);
+/// As many as the largest node takes.
+const MOST_CONNECTIONS: usize = 32_768;
+/// How long a stop waits for verdicts. Service managers commonly kill after 15 s or more.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Reads the configuration file as it is now.
+pub type DirectionsSource = Arc<dyn Fn() -> io::Result<Directions> + Send + Sync>;
+
+/// What a configuration file says of where its ledger is.
+#[derive(Clone, Debug, Default)]
+pub struct Directions {
+    /// Where to ask for the nodes.
+    pub seeds: Vec<String>,
+    /// By what to know the ledger among those that answer.
+    pub whereabouts: Whereabouts,
+}
+
+impl Directions {
+    /// Those of this file.
+    pub fn of(config: &Config) -> Directions {
+        let seeds = config.nodes.iter().filter_map(|node| node.kafka.clone()).collect();
+        Directions { seeds, whereabouts: Whereabouts::of(config) }
+    }
+}
 
 /// Reads the proxy's own token as it is now.
 pub type TokenSource = Arc<dyn Fn() -> io::Result<Secret> + Send + Sync>;
 
 /// How a proxy reaches the ledger, and how clients reach it.
 pub struct ProxySettings {
-    /// Where to ask for the nodes, while it knows none that answers.
-    pub seeds: Vec<String>,
+    /// It is asked while the proxy knows no node that answers.
+    pub directions: DirectionsSource,
+    /// What it may use, in the same shares as a node's port.
+    pub memory_bytes: usize,
     /// The host that metadata names. Without it, each client gets the address that it connected to.
     pub host: Option<String>,
     /// For the clients' connections.
@@ -53,21 +86,49 @@ struct Proxy {
     routes: watch::Sender<Routes>,
     /// By the nodes' numbers. A port outlasts its node, since clients remember it.
     ports: Mutex<BTreeMap<u16, u16>>,
+    ownership: Mutex<Ownership>,
+    memory: Memory,
+    /// Those of all ports.
+    strangers: tokio::sync::Mutex<Strangers>,
     places: Arc<Semaphore>,
+    crowd: Crowd,
     pauses: Pauses,
+    stopping: CancellationToken,
+    clients: TaskTracker,
 }
 
-/// Serves clients at `bootstrap`, and at a further port for each node. It returns only with an error.
-pub async fn proxy(bootstrap: TcpListener, settings: ProxySettings) -> io::Result<()> {
+/// Serves clients at `bootstrap`, and at a further port for each node. After `shutdown` it takes no more
+/// requests, and returns once the batches that it has passed on are answered.
+pub async fn proxy(
+    bootstrap: TcpListener,
+    settings: ProxySettings,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let memory = Memory::new(settings.memory_bytes);
     let proxy = Arc::new(Proxy {
         settings,
         bootstrap: bootstrap.local_addr()?,
         routes: watch::Sender::default(),
         ports: Mutex::default(),
-        places: Arc::new(Semaphore::new(share_of_files(3))),
+        ownership: Mutex::default(),
+        strangers: seats_for_strangers(&memory).into(),
+        memory,
+        places: Arc::new(Semaphore::new(share_of_files(3).min(MOST_CONNECTIONS))),
+        crowd: Crowd::new(),
         pauses: Pauses::new(LONGEST_PAUSE),
+        stopping: CancellationToken::new(),
+        clients: TaskTracker::new(),
     });
-    tokio::join!(proxy.clone().serve_port(bootstrap, None), probe::find_nodes(proxy));
+    proxy.open_port(bootstrap, None);
+    tokio::select! {
+        () = probe::find_nodes(proxy.clone()) => {}
+        () = shutdown => {}
+    }
+    proxy.stopping.cancel();
+    proxy.clients.close();
+    if timeout(STOP_PATIENCE, proxy.clients.wait()).await.is_err() {
+        tracing::warn!("stopping, though the ledger has yet to answer some batches");
+    }
     Ok(())
 }
 
@@ -92,26 +153,24 @@ impl Proxy {
         })?;
         let port = listener.local_addr()?.port();
         ports.insert(node, port);
-        tokio::spawn(self.clone().serve_port(listener, Some(node)));
+        self.open_port(listener, Some(node));
         Ok(port)
+    }
+
+    fn open_port(self: &Arc<Self>, listener: TcpListener, home: Option<u16>) {
+        let serving = self.clone().serve_port(listener, home);
+        self.clients.spawn(self.stopping.clone().run_until_cancelled_owned(serving));
     }
 
     async fn serve_port(self: Arc<Self>, listener: TcpListener, home: Option<u16>) {
         let mut pauses = self.pauses.count();
         loop {
             let (socket, from) = accept(&listener, &self.pauses, &mut pauses).await;
-            let Ok(place) = self.places.clone().try_acquire_owned() else {
-                tracing::warn!(%from, "refusing a client; raise this proxy's limit on open files");
-                sleep(CROWDED_PAUSE).await;
-                continue;
-            };
-            let proxy = self.clone();
-            tokio::spawn(async move {
-                if let Err(error) = session::serve(proxy, socket, home, pauses).await {
-                    tracing::debug!(%from, "a Kafka client's connection has ended: {error}");
-                }
-                drop(place);
-            });
+            let greeting = client::greet(self.clone(), (socket, from), home, pauses);
+            let greeting = timeout(STRANGER_PATIENCE, greeting);
+            let greeting = self.stopping.clone().run_until_cancelled_owned(greeting);
+            let start = || self.clients.spawn(greeting).abort_handle();
+            self.strangers.lock().await.seat(from.ip(), start).await;
         }
     }
 }

@@ -5,19 +5,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
-use futures::future::join_all;
-use futures::{SinkExt, StreamExt};
-use kafka_protocol::messages::{
-    ApiKey, MetadataRequest, RequestHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
-};
-use kafka_protocol::protocol::{Encodable, Request};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kafka_protocol::messages::{MetadataResponse, SaslAuthenticateRequest, SaslHandshakeRequest};
 use ledgerline_config::LONGEST_PAUSE;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Proxy;
-use super::link::{Frames, decode_response, dial};
+use super::link::Line;
+use super::ownership::Claim;
 use super::routes::Health;
+use super::{Directions, Proxy};
 use crate::wire::text;
 
 const INTERVAL: Duration = Duration::from_millis(25);
@@ -30,20 +27,21 @@ const SETTLING: Duration = Duration::from_secs(10);
 const TOPICS_EVERY: Duration = Duration::from_secs(1);
 const SEEDS_EVERY: Duration = Duration::from_millis(250);
 const WARN_EVERY: Duration = Duration::from_secs(30);
-const METADATA_VERSION: i16 = 9;
 
-/// Asks the seeds whenever no known node answers.
+/// Asks the file's nodes whenever no known node answers.
 pub(super) async fn find_nodes(proxy: Arc<Proxy>) {
+    let mut directions = Directions::default();
     let mut warn_at = Instant::now();
     loop {
         if !proxy.routes.borrow().has_a_node_up() {
-            let ask =
-                async |seed: &String| timeout(PATIENCE, ask(&proxy, seed, &mut None, true)).await?;
-            let outcomes = join_all(proxy.settings.seeds.iter().map(ask)).await;
-            if outcomes.iter().all(Result::is_err) && warn_at <= Instant::now() {
+            // A file that is being edited is no reason to forget what it said.
+            let unreadable = (proxy.settings.directions)().map(|read| directions = read).err();
+            let failures = ask_seeds(&proxy, &directions).await;
+            if !failures.is_empty() && warn_at <= Instant::now() {
                 warn_at = Instant::now() + WARN_EVERY;
-                for (seed, outcome) in proxy.settings.seeds.iter().zip(outcomes) {
-                    _ = outcome.inspect_err(|error| tracing::warn!("no node at {seed}: {error}"));
+                unreadable.inspect(|error| tracing::warn!("cannot read the file again: {error}"));
+                for (seed, error) in failures {
+                    tracing::warn!("no node at {seed}: {error}");
                 }
             }
         }
@@ -51,13 +49,50 @@ pub(super) async fn find_nodes(proxy: Arc<Proxy>) {
     }
 }
 
+/// Learns from a seed that is of the proxy's ledger. If there is none, returns what is wrong with each.
+async fn ask_seeds<'a>(
+    proxy: &Arc<Proxy>,
+    Directions { seeds, whereabouts }: &'a Directions,
+) -> Vec<(&'a String, io::Error)> {
+    let ask = |seed: &'a String| async move {
+        let answer = timeout(PATIENCE, async { log_in(proxy, seed).await?.metadata(true).await });
+        (seed, answer.await.unwrap_or_else(|elapsed| Err(elapsed.into())))
+    };
+    let mut asking = FuturesUnordered::from_iter(seeds.iter().map(ask));
+    let mut answers = Vec::new();
+    let mut failures = Vec::new();
+    while let Some((seed, outcome)) = asking.next().await {
+        match outcome {
+            Ok(metadata) => {
+                let is_certain =
+                    proxy.ownership.lock().is_certain(&Claim::of(&metadata), whereabouts);
+                answers.push((seed, metadata));
+                if is_certain {
+                    break;
+                }
+            }
+            Err(error) => failures.push((seed, error)),
+        }
+    }
+    let claims = Vec::from_iter(answers.iter().map(|(_, metadata)| Claim::of(metadata)));
+    proxy.ownership.lock().choose(&claims, whereabouts);
+    for (seed, metadata) in answers {
+        match learn(proxy, &metadata) {
+            Ok(()) => return Vec::new(),
+            Err(error) => failures.push((seed, error)),
+        }
+    }
+    failures
+}
+
 /// Keeps one node's health current, until it has left the ledger.
 async fn watch(proxy: Arc<Proxy>, node: u16) {
-    let set = |health: Health| {
+    let set = |health: Health, error: Option<&io::Error>| {
         let was_up = proxy.routes.borrow().health(node).is_up();
         proxy.routes.send_if_modified(|routes| routes.set_health(node, health));
         if was_up != health.is_up() {
-            tracing::info!(node, ?health, "a node's health has changed");
+            let error = error.map(tracing::field::display);
+            tracing::info!(node, ?health, error, "a node's health has changed");
         }
     };
     let mut connection = None;
@@ -73,18 +108,19 @@ async fn watch(proxy: Arc<Proxy>, node: u16) {
                 Ok(outcome) => outcome,
                 Err(_) => {
                     if proxy.routes.borrow().health(node).is_up() {
-                        set(Health::Silent);
+                        set(Health::Silent, None);
                     }
                     asking.await
                 }
             }
         };
         let now = Instant::now();
-        let health = match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let health = match &outcome {
             Ok(()) if now > began + SILENCE => Health::Silent,
             Ok(()) if now < settles_at => Health::Up,
             Ok(()) => Health::Settled,
-            Err(error) if !is_silence(&error) => Health::Closed,
+            Err(error) if !is_silence(error) => Health::Closed,
             Err(_) if now > reacted_at + LONGEST_PAUSE => Health::Lost,
             Err(_) => Health::Silent,
         };
@@ -96,7 +132,7 @@ async fn watch(proxy: Arc<Proxy>, node: u16) {
         } else if wants_topics {
             topics_at = now + TOPICS_EVERY;
         }
-        set(health);
+        set(health, outcome.as_ref().err());
         if proxy.routes.send_if_modified(|routes| routes.forget_if_gone(node, now)) {
             return tracing::info!(node, "the node at {address} has left the ledger");
         }
@@ -113,19 +149,23 @@ fn is_silence(error: &io::Error) -> bool {
 async fn ask(
     proxy: &Arc<Proxy>,
     address: &str,
-    kept: &mut Option<(String, Frames)>,
+    kept: &mut Option<(String, Line)>,
     wants_topics: bool,
 ) -> io::Result<()> {
-    let mut frames = match kept.take() {
-        Some((dialled, frames)) if dialled == address => frames,
+    let mut line = match kept.take() {
+        Some((dialled, line)) if dialled == address => line,
         _ => log_in(proxy, address).await?,
     };
-    let request = MetadataRequest::default().with_topics((!wants_topics).then(Vec::new));
-    let metadata = call(&mut frames, &request, METADATA_VERSION).await?;
-    *kept = Some((address.into(), frames));
+    learn(proxy, &line.metadata(wants_topics).await?)?;
+    *kept = Some((address.into(), line));
+    Ok(())
+}
+
+fn learn(proxy: &Arc<Proxy>, metadata: &MetadataResponse) -> io::Result<()> {
+    proxy.ownership.lock().check(Claim::of(metadata))?;
     let mut newcomers = Vec::new();
     proxy.routes.send_if_modified(|routes| {
-        newcomers = routes.learn(&metadata, Instant::now());
+        newcomers = routes.learn(metadata, Instant::now());
         !newcomers.is_empty()
     });
     for node in newcomers {
@@ -143,34 +183,15 @@ fn start_watching(proxy: Arc<Proxy>, node: u16) {
     tokio::spawn(watch(proxy, node));
 }
 
-async fn log_in(proxy: &Proxy, address: &str) -> io::Result<Frames> {
-    let mut frames = dial(&proxy.settings.connector, address).await?;
-    let Some(token) = &proxy.settings.token else { return Ok(frames) };
-    call(&mut frames, &SaslHandshakeRequest::default().with_mechanism(text("PLAIN")), 1).await?;
+async fn log_in(proxy: &Proxy, address: &str) -> io::Result<Line> {
+    // A probe has one response at a time. It must not wait behind the clients', or its node would seem silent.
+    let mut line = Line::dial(&proxy.settings.connector, address, None).await?;
+    let Some(token) = &proxy.settings.token else { return Ok(line) };
+    line.call(&SaslHandshakeRequest::default().with_mechanism(text("PLAIN")), 1).await?;
     let login = format!("\0proxy\0{}", token()?.expose());
     let request = SaslAuthenticateRequest::default().with_auth_bytes(login.into());
-    match call(&mut frames, &request, 1).await?.error_code {
-        0 => Ok(frames),
+    match line.call(&request, 1).await?.error_code {
+        0 => Ok(line),
         _ => Err(io::Error::other("it refuses this proxy's token; check [security.tokens]")),
     }
-}
-
-async fn call<R: Request>(
-    frames: &mut Frames,
-    request: &R,
-    version: i16,
-) -> io::Result<R::Response> {
-    let key = ApiKey::try_from(R::KEY).expect("every request has a key");
-    let header = RequestHeader::default()
-        .with_request_api_key(R::KEY)
-        .with_request_api_version(version)
-        .with_client_id(Some(text("ledgerline-proxy")));
-    let mut frame = BytesMut::new();
-    header
-        .encode(&mut frame, key.request_header_version(version))
-        .and_then(|()| request.encode(&mut frame, version))
-        .map_err(io::Error::other)?;
-    frames.send(frame.freeze()).await?;
-    let response = frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-    decode_response(response.freeze(), key, version)
 }

@@ -3,10 +3,10 @@
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{
-    ApiKey, BrokerId, DescribeClusterResponse, FindCoordinatorResponse, MetadataResponse,
-    ProduceRequest,
+    ApiKey, BrokerId, DescribeClusterResponse, FetchRequest, FindCoordinatorResponse,
+    MetadataResponse, ProduceRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::Batches;
@@ -73,13 +73,25 @@ impl Kind {
     }
 }
 
-/// Puts `host`, and each node's port here, in place of the addresses in a response.
+/// A fetch without its consumer's rack. A node that stands in for the one in that rack would send the
+/// consumer there, and so back to itself.
+pub(super) fn without_rack(call: Call, frame: &Bytes) -> io::Result<Bytes> {
+    let mut body = call.body(frame.clone()).map_err(io::Error::other)?;
+    let client_id = body.client_id.clone();
+    let request: FetchRequest = body.decode().map_err(io::Error::other)?;
+    if request.rack_id.is_empty() {
+        return Ok(frame.clone());
+    }
+    call.request(client_id, &request.with_rack_id(StrBytes::default())).map_err(io::Error::other)
+}
+
+/// Puts `host`, and each node's port here, in place of the addresses in a response, and gives it its length.
 pub(super) fn readdress(
     call: Call,
     response: Bytes,
     host: &StrBytes,
     port_of: impl Fn(u16) -> io::Result<u16>,
-) -> io::Result<Bytes> {
+) -> io::Result<BytesMut> {
     let replace = |broker: BrokerId, named_host: &mut StrBytes, named_port: &mut i32| {
         if let Some(node) = number_of(broker) {
             (*named_host, *named_port) = (host.clone(), port_of(node)?.into());
@@ -105,7 +117,14 @@ pub(super) fn readdress(
             replace(body.node_id, &mut body.host, &mut body.port)?;
             call.answer(&body)
         }
-        _ => return Ok(response),
+        _ => return Ok(with_length(&response)),
     };
-    Ok(answer.map_err(io::Error::other)?.bytes.freeze().slice(size_of::<u32>()..))
+    Ok(answer.map_err(io::Error::other)?.bytes)
+}
+
+pub(super) fn with_length(frame: &[u8]) -> BytesMut {
+    let mut bytes = BytesMut::with_capacity(size_of::<u32>() + frame.len());
+    bytes.put_u32(frame.len() as u32);
+    bytes.put_slice(frame);
+    bytes
 }

@@ -6,37 +6,29 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt};
-use kafka_protocol::messages::ApiKey;
+use kafka_protocol::messages::{ApiKey, SaslAuthenticateResponse};
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_security::Socket;
-use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, interval, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::Proxy;
-use super::link::{Link, MOST_FRAME_BYTES, Outgoing, frames};
-use super::requests::{Kind, readdress};
+use super::link::{Link, Outgoing, decode_response};
+use super::requests::{Kind, readdress, with_length, without_rack};
 use super::routes::{Fit, Health, Routes};
-use crate::wire::{Call, text};
+use crate::memory::MOST_LOGIN_BYTES;
+use crate::transfer::TRANSFER_PATIENCE;
+use crate::wire::Call;
+use crate::{Response, Room};
 
-/// What a connection's unanswered requests may take. A larger request is carried alone.
-const ROOM_BYTES: usize = 16 << 20;
-const LEAST_REQUEST_BYTES: usize = 4 << 10;
-const MOST_LOGIN_BYTES: usize = 4 << 10;
 const MOST_GREETINGS: usize = 8;
 /// A node also ends a connection because of its client, and then the next would too.
 const MOST_FAILURES: u32 = 3;
 /// An older batch is left to its client, which may have given it up.
 const OLDEST_REPEAT: Duration = Duration::from_secs(2);
-const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
-const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
-const IDLE_PATIENCE: Duration = Duration::from_secs(600);
 
 struct Waiting {
     /// `None` for a password in a frame without a header.
@@ -46,8 +38,11 @@ struct Waiting {
     since: Instant,
 }
 
-struct Session {
+pub(super) struct Session {
     proxy: Arc<Proxy>,
+    routes: watch::Receiver<Routes>,
+    /// How often the process had been paused when the client connected.
+    earlier_pauses: u64,
     home: Option<u16>,
     host: StrBytes,
     link: Option<Link>,
@@ -56,6 +51,8 @@ struct Session {
     /// Oldest first.
     waiting: VecDeque<Waiting>,
     is_password_next: bool,
+    /// Whether a node has taken the client's token, once it has sent one.
+    login: Option<bool>,
     /// Whether a node has answered anything but a greeting, and so has let the client in.
     is_admitted: bool,
     may_move: bool,
@@ -65,87 +62,7 @@ struct Session {
     failures: (u32, Option<u16>),
 }
 
-pub(super) async fn serve(
-    proxy: Arc<Proxy>,
-    socket: TcpStream,
-    home: Option<u16>,
-    earlier_pauses: u64,
-) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let reached = socket.local_addr()?.ip().to_canonical();
-    let host = text(proxy.settings.host.clone().unwrap_or_else(|| reached.to_string()));
-    let mut unanswered = socket.as_fd().try_clone_to_owned().ok();
-    let socket = timeout(STRANGER_PATIENCE, proxy.settings.acceptor.secure(socket)).await??;
-    let session = Session::new(proxy, home, host);
-    let outcome = converse(session, socket, earlier_pauses, &mut unanswered).await;
-    // franz-go retries a reset for ever. If its first request is met by an orderly close for a minute, it
-    // takes that for a mistake in its settings, and fails every event.
-    if let Some(socket) = unanswered.filter(|_| outcome.is_err()) {
-        TcpSocket::from_std_stream(socket.into()).set_zero_linger()?;
-    }
-    outcome
-}
-
-/// `unanswered` is a second handle of the socket, which is dropped at the first response.
-async fn converse(
-    mut session: Session,
-    socket: Socket,
-    earlier_pauses: u64,
-    unanswered: &mut Option<OwnedFd>,
-) -> io::Result<()> {
-    let proxy = session.proxy.clone();
-    let needs_login = proxy.settings.token.is_some();
-    let mut client = frames(socket, if needs_login { MOST_LOGIN_BYTES } else { MOST_FRAME_BYTES });
-    let (room, mut routes) = (Arc::new(Semaphore::new(ROOM_BYTES)), proxy.routes.subscribe());
-    let (mut looks, mut used_at) = (interval(STRANGER_PATIENCE / 2), Instant::now());
-    let (mut held, mut is_stranger) = (None::<Bytes>, needs_login);
-    // As at a node, the client may long have sent elsewhere what has lain in its socket.
-    let check_pauses = || match proxy.pauses.count() > earlier_pauses {
-        true => Err(io::Error::other("this process was paused")),
-        false => Ok(()),
-    };
-    loop {
-        let wanted = held.as_ref().map_or(0, |it| it.len().clamp(LEAST_REQUEST_BYTES, ROOM_BYTES));
-        tokio::select! {
-            frame = client.next(), if held.is_none() => match frame {
-                Some(Ok(frame)) => held = Some(frame.freeze()),
-                ending => {
-                    session.finish().await;
-                    return ending.transpose().map(drop);
-                }
-            },
-            Ok(taken) = room.clone().acquire_many_owned(wanted as u32), if held.is_some() => {
-                check_pauses()?;
-                let frame = held.take().expect("this branch needs a request");
-                session.take(Outgoing { frame, _room: Some(Arc::new(taken)) })?;
-                used_at = Instant::now();
-            }
-            response = next_response(&mut session.link) => match response {
-                Some(response) => {
-                    let (response, is_login) = session.answer(response)?;
-                    if is_login {
-                        is_stranger = false;
-                        client.codec_mut().set_max_frame_length(MOST_FRAME_BYTES);
-                    }
-                    *unanswered = None;
-                    timeout(TRANSFER_PATIENCE, client.send(response)).await??;
-                }
-                None => session.handle_end()?,
-            },
-            _ = routes.changed() => {}
-            _ = looks.tick() => {
-                let patience = if is_stranger { STRANGER_PATIENCE } else { IDLE_PATIENCE };
-                if used_at.elapsed() >= patience {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
-            }
-        }
-        check_pauses()?;
-        session.steer(&routes.borrow_and_update())?;
-    }
-}
-
-async fn next_response(link: &mut Option<Link>) -> Option<Bytes> {
+async fn next_response(link: &mut Option<Link>) -> Option<(Bytes, Room)> {
     match link {
         Some(link) => link.response().await,
         None => std::future::pending().await,
@@ -153,8 +70,10 @@ async fn next_response(link: &mut Option<Link>) -> Option<Bytes> {
 }
 
 impl Session {
-    fn new(proxy: Arc<Proxy>, home: Option<u16>, host: StrBytes) -> Session {
+    pub fn new(proxy: Arc<Proxy>, home: Option<u16>, host: StrBytes, earlier_pauses: u64) -> Self {
         Session {
+            routes: proxy.routes.subscribe(),
+            earlier_pauses,
             proxy,
             home,
             host,
@@ -162,6 +81,7 @@ impl Session {
             greeting: Vec::new(),
             waiting: VecDeque::new(),
             is_password_next: false,
+            login: None,
             is_admitted: false,
             may_move: true,
             needs_home: false,
@@ -170,13 +90,64 @@ impl Session {
         }
     }
 
-    fn take(&mut self, request: Outgoing) -> io::Result<()> {
+    /// Whether a node has taken the client's token, once it has sent one.
+    pub fn login(&self) -> Option<bool> {
+        self.login
+    }
+
+    /// Whether a node has answered anything but a greeting.
+    pub fn is_admitted(&self) -> bool {
+        self.is_admitted
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Whether a producer has yet to get its id, or to hear what became of a batch.
+    pub fn owes_a_producer(&self) -> bool {
+        let mut calls = self.waiting.iter().filter_map(|request| request.call);
+        calls.any(|call| matches!(call.key, ApiKey::Produce | ApiKey::InitProducerId))
+    }
+
+    /// Whether the client would send a batch again that a node may run, if it were sent away now.
+    pub fn may_run_twice(&self) -> bool {
+        self.waiting.iter().any(|request| request.kind == Kind::Unsequenced)
+    }
+
+    /// As at a node, the client may long have sent elsewhere what has lain in its socket.
+    fn check_pauses(&self) -> io::Result<()> {
+        match self.proxy.pauses.count() > self.earlier_pauses {
+            true => Err(io::Error::other("this process was paused")),
+            false => Ok(()),
+        }
+    }
+
+    /// The oldest request's response. Meanwhile it moves the connection as the nodes come and go.
+    /// It loses nothing if it is cancelled.
+    pub async fn next_answer(&mut self) -> io::Result<Response> {
+        loop {
+            self.check_pauses()?;
+            self.steer(&self.proxy.clone().routes.borrow())?;
+            tokio::select! {
+                response = next_response(&mut self.link) => match response {
+                    Some((response, room)) => return self.answer(response, room),
+                    None => self.handle_end()?,
+                },
+                _ = self.routes.changed() => {}
+            }
+        }
+    }
+
+    /// Passes a request on, and holds its `rooms` until no node needs it again.
+    pub fn take(&mut self, frame: Bytes, rooms: [Room; 2]) -> io::Result<()> {
+        self.check_pauses()?;
         let (call, kind) = if std::mem::take(&mut self.is_password_next) {
             (None, Kind::Greeting)
         } else {
-            let call = Call::of(&request.frame).map_err(io::Error::other)?;
+            let call = Call::of(&frame).map_err(io::Error::other)?;
             self.is_password_next = (call.key, call.version) == (ApiKey::SaslHandshake, 0);
-            (Some(call), Kind::of(call, &request.frame).map_err(io::Error::other)?)
+            (Some(call), Kind::of(call, &frame).map_err(io::Error::other)?)
         };
         if self.link.is_none() {
             self.connect(&self.proxy.clone().routes.borrow())?;
@@ -184,15 +155,26 @@ impl Session {
         self.may_move &= matches!(kind, Kind::Greeting | Kind::Read | Kind::Sequenced);
         self.needs_home |= kind == Kind::Other;
         self.has_sent_blindly |= kind == Kind::Unanswered;
-        self.link.as_ref().expect("it is connected").send(request.clone());
+        let request = Outgoing { frame, is_greeting: kind == Kind::Greeting, _rooms: rooms.into() };
+        let waiting = Waiting { call, kind, request, since: Instant::now() };
+        self.send(self.link.as_ref().expect("it is connected"), &waiting)?;
         if kind != Kind::Unanswered {
-            self.waiting.push_back(Waiting { call, kind, request, since: Instant::now() });
+            self.waiting.push_back(waiting);
         }
         Ok(())
     }
 
-    /// The response for the client, and whether it is that to a password.
-    fn answer(&mut self, response: Bytes) -> io::Result<(Bytes, bool)> {
+    fn send(&self, link: &Link, Waiting { call, request, .. }: &Waiting) -> io::Result<()> {
+        let stands_in = self.home.is_some_and(|home| home != link.node);
+        let mut request = request.clone();
+        if let Some(fetch) = call.filter(|call| stands_in && call.key == ApiKey::Fetch) {
+            request.frame = without_rack(fetch, &request.frame)?;
+        }
+        link.send(request);
+        Ok(())
+    }
+
+    fn answer(&mut self, response: Bytes, room: Room) -> io::Result<Response> {
         let Waiting { call, kind, request, .. } =
             self.waiting.pop_front().ok_or_else(|| io::Error::other("a response to no request"))?;
         if kind != Kind::Greeting {
@@ -202,9 +184,18 @@ impl Session {
         } else {
             self.may_move = false;
         }
-        let Some(call) = call else { return Ok((response, true)) };
-        let response = readdress(call, response, &self.host, |node| self.proxy.port_of(node))?;
-        Ok((response, call.key == ApiKey::SaslAuthenticate))
+        let Some(call) = call else {
+            // A node meets a wrong password without a header by hanging up.
+            self.login = Some(true);
+            return Ok(Response { bytes: with_length(&response), room });
+        };
+        if call.key == ApiKey::SaslAuthenticate {
+            let verdict: SaslAuthenticateResponse =
+                decode_response(response.clone(), call.key, call.version)?;
+            self.login = Some(verdict.error_code == 0);
+        }
+        let bytes = readdress(call, response, &self.host, |node| self.proxy.port_of(node))?;
+        Ok(Response { bytes, room })
     }
 
     /// The node has ended the connection. An idle one is opened again by its next request.
@@ -237,12 +228,12 @@ impl Session {
         let is_home_back = |home| home != node && routes.health(home).is_up();
         let has_better = routes.best(self.home, self.failures.1).is_some_and(|best| best.0 < fit)
             || (self.needs_home && self.home.is_some_and(is_home_back));
-        let may_run_twice = || self.waiting.iter().any(|request| request.kind == Kind::Unsequenced);
         if !has_better {
             Ok(())
         } else if self.can_repeat() {
             self.connect(routes)
-        } else if routes.health(node) != Health::Lost && (self.has_sent_blindly || may_run_twice())
+        } else if routes.health(node) != Health::Lost
+            && (self.has_sent_blindly || self.may_run_twice())
         {
             Ok(())
         } else {
@@ -254,14 +245,14 @@ impl Session {
         let best = routes.best(self.home, self.failures.1);
         let best = best.and_then(|(_, node)| Some((node, routes.address(node)?)));
         let best = best.ok_or_else(|| io::Error::other("no node has answered yet"))?;
-        let link = Link::open(self.proxy.settings.connector.clone(), best, &self.greeting);
-        self.waiting.iter().for_each(|waiting| link.send(waiting.request.clone()));
+        let link = Link::open(self.proxy.clone(), best, &self.greeting);
+        self.waiting.iter().try_for_each(|waiting| self.send(&link, waiting))?;
         self.link = Some(link);
         Ok(())
     }
 
     /// The client has gone. Batches that it will never send again must still arrive.
-    async fn finish(self) {
+    pub async fn finish(self) {
         if let Some(link) = self.link.filter(|_| !self.may_move) {
             _ = timeout(TRANSFER_PATIENCE, link.finish()).await;
         }

@@ -14,12 +14,12 @@ use ledgerline_security::Acceptor;
 use crate::stage::{PATIENCE, Stage, wait_until};
 
 /// With this much a listener has 8 seats for strangers, and 128 places.
-const MEMORY_BYTES: usize = 16 << 20;
+pub const MEMORY_BYTES: usize = 16 << 20;
 /// The port closes a silent stranger's socket after this long in any case.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 pub const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
 /// Produce in version 3, with acks=all, to partition 0 of `payments`.
-const HEAD: &[u8] =
+pub const HEAD: &[u8] =
     b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";
 /// Fetch in version 4, of all of partition 0 of `payments`.
 const FETCH: &[u8] = b"\0\x01\0\x04\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\x7f\0\0\0\0\
@@ -38,11 +38,11 @@ pub fn exchange(mut socket: &TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
     receive(socket)
 }
 
-fn sized(bytes: &[u8]) -> Vec<u8> {
+pub fn sized(bytes: &[u8]) -> Vec<u8> {
     [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
 }
 
-fn receive(mut socket: &TcpStream) -> io::Result<Vec<u8>> {
+pub fn receive(mut socket: &TcpStream) -> io::Result<Vec<u8>> {
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;
     let mut response = vec![0; u32::from_be_bytes(length) as usize];
@@ -65,7 +65,7 @@ fn log_in(stage: &Stage, token: &str) -> TcpStream {
     socket.unwrap()
 }
 
-fn open_among(sockets: &[TcpStream]) -> usize {
+pub fn open_among(sockets: &[TcpStream]) -> usize {
     let is_open = |socket: &&TcpStream| {
         socket.set_nonblocking(true).unwrap();
         let outcome = socket.peek(&mut [0]);
@@ -75,7 +75,7 @@ fn open_among(sockets: &[TcpStream]) -> usize {
     sockets.iter().filter(is_open).count()
 }
 
-fn small_stage() -> Stage {
+pub fn small_stage() -> Stage {
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
     let tokens = tokens.map(|(token, role)| (token, Grant::of(role)));
     Stage::with(Acceptor::default(), |it| {
@@ -214,7 +214,7 @@ fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
     (0..60).for_each(|_| assert!(exchange(&reader, FETCH).unwrap().len() > 1_000_000));
 }
 
-fn produce_a_megabyte() -> Vec<u8> {
+pub fn produce_a_megabyte() -> Vec<u8> {
     let mut writer = BatchWriter::default();
     writer.push(None, Some(&vec![b'x'; 1_000_000]), &[]);
     [HEAD, &sized(&writer.finish(None, Compression::None))].concat()

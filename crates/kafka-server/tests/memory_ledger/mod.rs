@@ -118,6 +118,7 @@ impl MemoryLedger {
         let cluster = Arc::new(Cluster {
             earlier_producers: Default::default(),
             ledger: 77,
+            marks: Marks::default(),
             own: 0,
             fallbacks: Vec::new(),
             lingering: Vec::new(),

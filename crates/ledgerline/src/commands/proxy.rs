@@ -7,10 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use ledgerline_config::Config;
 use ledgerline_config::security::Role;
-use ledgerline_kafka_server::{ProxySettings, TokenSource};
+use ledgerline_kafka_server::{Directions, ProxySettings, TokenSource};
 use ledgerline_security::TlsFiles;
 
 use crate::process::shutdown_of_a_service;
+
+/// A quarter of it is for batches on their way, which holds the largest request.
+const MEMORY_BYTES: usize = 512 << 20;
 
 /// Where to serve.
 #[derive(Debug, clap::Args)]
@@ -28,13 +31,13 @@ pub struct Proxy {
 
 impl Proxy {
     pub(super) async fn run(self) -> anyhow::Result<()> {
-        let Config { nodes, security, .. } = Config::load(&self.config)?;
-        let seeds = Vec::from_iter(nodes.into_iter().filter_map(|node| node.kafka));
+        let config = Config::load(&self.config)?;
         ensure!(
-            !seeds.is_empty(),
+            !Directions::of(&config).seeds.is_empty(),
             "no node in {} has a `kafka` address. The proxy serves only native topics",
             self.config.display()
         );
+        let security = config.security;
         let listener = ledgerline_server::listen(&self.listen).await?;
         security.check_client_port("the proxy", listener.local_addr()?)?;
         let trusted = security.http.as_ref().map(|files| TlsFiles::trusting(files.ca.clone()));
@@ -44,7 +47,11 @@ impl Proxy {
             tokens.least(Role::Read).context("the proxy logs in to ask for the nodes")?;
         }
         let settings = ProxySettings {
-            seeds,
+            directions: Arc::new(move || match Config::load(&self.config) {
+                Ok(config) => Ok(Directions::of(&config)),
+                Err(error) => Err(io::Error::other(format!("{error:#}"))),
+            }),
+            memory_bytes: MEMORY_BYTES,
             host: self.advertise,
             acceptor,
             connector: connector.context("in [security.http]")?.unwrap_or_default(),
@@ -53,9 +60,6 @@ impl Proxy {
             }),
         };
         tracing::info!("the proxy listens at {}", listener.local_addr()?);
-        tokio::select! {
-            outcome = ledgerline_kafka_server::proxy(listener, settings) => Ok(outcome?),
-            () = shutdown_of_a_service() => Ok(()),
-        }
+        Ok(ledgerline_kafka_server::proxy(listener, settings, shutdown_of_a_service()).await?)
     }
 }

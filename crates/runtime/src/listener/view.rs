@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Openness, Topic};
+use ledgerline_kafka_server::{Broker, Cluster, Ledger, Marks, Node, Openness, Topic};
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, NodeId, Partition, StreamTopic};
 use ledgerline_support::Beat;
@@ -158,7 +158,8 @@ impl View {
     fn cluster(&self, standing @ Standing { identity, .. }: &Standing, facts: &Facts) -> Cluster {
         let number_of =
             |name: &str| identity.configuration.number_of(name).expect("it is a member");
-        let members = identity.configure(&self.config).nodes;
+        let config = identity.configure(&self.config);
+        let members = &config.nodes;
         let nodes = members.iter().zip(&facts.are_up);
         let nodes =
             Vec::from_iter(nodes.filter_map(|(member, &is_up)| node(identity, member, is_up)));
@@ -174,6 +175,7 @@ impl View {
         let owing = numbers.iter().zip(&facts.may_owe_answers).filter(|(_, may_owe)| **may_owe);
         Cluster {
             ledger: identity.founder(),
+            marks: Marks::of(identity, &config),
             earlier_producers: self.ledger.records.earlier_producers(),
             own: number_of(&self.name),
             nodes,

@@ -180,6 +180,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [While two zones were parted, one replica's producers waited for the whole split](parted-replicas-duel.md)
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
 - [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
+- [On one node, a look-up missed the writes of the epoch before](a-look-up-missed-the-epoch-before.md)
 
 ## In the tests and checkers
 

@@ -387,6 +387,12 @@ impl Scenario {
         self.with_pages()
     }
 
+    /// The same scenario with [scopes](Self::with_scopes), and long runs of scripts that name no row.
+    pub fn with_spells(mut self) -> Scenario {
+        self.workload.has_spells = true;
+        self.with_scopes()
+    }
+
     /// The same scenario with [pages](Self::with_pages), some indexes, and scripts that use them.
     pub fn with_indexes(mut self) -> Scenario {
         self.workload.add_indexes(self.seed);

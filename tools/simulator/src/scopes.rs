@@ -94,6 +94,20 @@ pub enum Sequel {
     Append,
 }
 
+/// A script that names no row, unless its spell is one of ordinary scripts. Consecutive ids share a spell, so
+/// that whole slices and epochs change no row, or ask for none. Independent draws almost never give those.
+pub fn spell(id: u64, keys: u64, dice: &mut Dice) -> Option<Script> {
+    const SPELL_SCRIPTS: u64 = 12;
+    let choose = |choice: Choice| vec![Step::Choose(choice, keys.min(4)), choice.needs()];
+    let steps = match Dice::new(id / SPELL_SCRIPTS).within(0..=3) {
+        0 => return None,
+        1 => choose(Choice::SetCell),
+        _ if dice.one_in(2) => choose(Choice::ReadCell),
+        _ => vec![Step::Report(dice.pick(&[0, 150, 2_500])), Choice::ReadCell.needs()],
+    };
+    Some(Script { id, declared: Vec::new(), steps })
+}
+
 /// How much one run uses scopes.
 #[derive(Clone, Copy, Debug)]
 pub struct Scopes {

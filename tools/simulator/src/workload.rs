@@ -7,7 +7,7 @@ use crate::dice::Dice;
 use crate::indexes::{self, Indexes, Search};
 use crate::model::Row;
 use crate::pages::{NOTE_NUMBERS, NoteScan};
-use crate::scopes::Scopes;
+use crate::scopes::{Scopes, spell};
 use crate::script::{Access, Content, Key, Script, Step};
 
 /// The kind of traffic in one run.
@@ -26,6 +26,8 @@ pub struct Workload {
     pub has_pages: bool,
     /// Whether some scripts come close to the limits on keys and on entries of indexes.
     pub tests_limits: bool,
+    /// Whether scripts come in spells of one kind, most of which name no row.
+    pub has_spells: bool,
     scopes: Option<Scopes>,
     indexes: Indexes,
 }
@@ -40,6 +42,7 @@ impl Workload {
             odd_percent: dice.pick(&[0, 5, 20]),
             has_pages: false,
             tests_limits: false,
+            has_spells: false,
             scopes: None,
             indexes: Indexes::default(),
         }
@@ -76,6 +79,9 @@ impl Workload {
 
     /// `needs_id` rules out the contents whose results have none.
     pub fn content(&self, dice: &mut Dice, id: u64, needs_id: bool) -> Content {
+        if let Some(script) = self.has_spells.then(|| spell(id, self.keys, dice)).flatten() {
+            return Content::Script(script);
+        }
         let steps = (0..dice.within(1..=self.most_steps)).map(|_| self.step(dice)).collect();
         let mut script = Script { id, declared: Vec::new(), steps };
         script.declared = script.steps.iter().flat_map(|&step| needs(step)).collect();

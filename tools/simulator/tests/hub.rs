@@ -52,6 +52,16 @@ fn a_lone_node_looks_rows_up_where_they_are() {
 }
 
 #[test]
+fn a_look_up_after_a_slice_that_uses_no_row_sees_the_epoch_before() {
+    let coverage = run_all((0..120).map(|seed| {
+        let shards = if seed % 4 == 0 { 2 } else { 1 };
+        let scenario = Scenario::with_shape(seed, shards, 1).with_spells();
+        if seed % 2 == 0 { scenario } else { scenario.with_slow_jobs() }
+    }));
+    assert_reached(&coverage, 100, &["rounds", "later slices"]);
+}
+
+#[test]
 fn a_dead_or_paused_replica_of_the_hub_delays_no_result_by_a_quarter_of_a_second() {
     (0..24).into_par_iter().for_each(|seed| {
         let wait = Scenario::hub_outage(seed, 4, 1).run().map(|summary| summary.longest_wait);

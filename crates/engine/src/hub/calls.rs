@@ -1,5 +1,7 @@
 //! Look-ups as calls: a ledger of one node lends the hub all its ranges for a turn.
 //!
+//! That is only once the epoch before has [settled](super::is_turn_of), like the answer to a round.
+//!
 //! A row in memory is then no miss, so an event with scopes runs once, and an epoch needs one round. Other
 //! rows are missed and fetched as ever. What the hub asks for thus depends on the node's memory, which is why
 //! a ledger with several nodes cannot do this: they compare their payloads.

@@ -30,7 +30,7 @@ pub(super) struct Host {
     pub answered: Option<Answered>,
 }
 
-type Answered = (Box<Run>, Vec<(usize, Bytes)>);
+pub(super) type Answered = (Box<Run>, Vec<(usize, Bytes)>);
 
 struct Duty {
     facts: Facts,

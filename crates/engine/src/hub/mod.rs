@@ -275,7 +275,11 @@ impl Roles {
         if shard.rows.wants_all_home(&shard.context) {
             return Ok(false);
         }
-        if self.host.answered.is_none() {
+        // A round that asks for nothing waits for no range, so its end says nothing of the epoch before.
+        let may_call = |(run, _): &host::Answered| {
+            is_turn_of(run.epoch(), self.owner.settled) || planted!("a-call-overtakes-a-return")
+        };
+        if !self.host.answered.as_ref().is_some_and(may_call) {
             return self.owner.step(&mut self.mail, shard);
         }
         let lent = self
@@ -292,6 +296,12 @@ impl Roles {
             && self.host.is_done_with(epoch);
         is_done && self.epochs.remove(&epoch).is_some()
     }
+}
+
+/// Whether rows that have settled up to an epoch are those that the hub must see in `epoch`. It is the one
+/// condition for all that reads rows in the serial order: rounds, later slices, calls and clients' scans.
+fn is_turn_of(epoch: Epoch, settled: Epoch) -> bool {
+    epoch <= settled.next()
 }
 
 fn batch_of(epochs: &mut BTreeMap<Epoch, Duties>, epoch: Epoch, lane: LaneId) -> &mut Passage {

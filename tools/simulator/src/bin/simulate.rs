@@ -48,6 +48,9 @@ struct Arguments {
     /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
     #[arg(long, conflicts_with = "failover")]
     scopes: bool,
+    /// As --scopes, with long runs of scripts that name no row, and only look up or only write.
+    #[arg(long, conflicts_with = "failover")]
+    spells: bool,
     /// As --pages, and gives some tables indexes, by which scripts find rows.
     #[arg(long, conflicts_with = "failover")]
     indexes: bool,
@@ -134,6 +137,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.scopes {
         scenario = scenario.with_scopes();
+    }
+    if arguments.spells {
+        scenario = scenario.with_spells();
     }
     if arguments.indexes {
         scenario = scenario.with_indexes();

@@ -21,6 +21,7 @@ use ledgerline_protocol::{Epoch, RangeId, Scan};
 use self::late::Answer;
 use super::cells::{Source, Supplied};
 use super::facts::Facts;
+use super::is_turn_of;
 use super::loans::Reading;
 use super::mail::Pieces;
 use super::marks::{Marked, Marks, State};
@@ -170,13 +171,14 @@ impl Lender {
         {
             Some(Task::Lend)
         } else if self.scans.keys().next().is_some_and(|&epoch| {
-            epoch <= self.marked.min(oldest.plus(planted!("a-scan-overtakes-a-return").into()))
+            let settled = self.settled.plus(planted!("a-scan-overtakes-a-return").into());
+            epoch <= self.marked && is_turn_of(epoch, settled)
         }) {
             Some(Task::Scan)
         } else if self.answering.as_ref().is_some_and(Answer::can_go_on) {
             Some(Task::Answer)
         } else if oldest <= self.returned.min(self.supplied)
-            && self.late.contains_key(&oldest)
+            && self.late.keys().next().is_some_and(|&epoch| is_turn_of(epoch, self.settled))
             && self.answering.is_none()
         {
             Some(Task::TakeLate)

@@ -44,6 +44,8 @@ pub struct Sizes {
     timed_streams: usize,
     /// The most that a timer's row may take.
     timer_bytes: usize,
+    /// The most letters that a script reports.
+    reported_letters: usize,
 }
 
 impl Sizes {
@@ -63,6 +65,9 @@ impl Sizes {
         self.transactions.push(script.declared.iter().map(|(key, _)| *key).collect());
         self.note_scopes(&script.steps);
         for step in &script.steps {
+            if let script::Step::Report(letters) = *step {
+                self.reported_letters = self.reported_letters.max(letters);
+            }
             if let script::Step::Grow((account, number), letters) = *step {
                 *self.letters.entry(Key::Note(account, number)).or_default() += letters;
             }
@@ -125,7 +130,8 @@ impl Sizes {
         notes.sort_unstable();
         let largest_notes: usize = notes.into_iter().rev().take(unnamed_rows).sum();
         let unnamed = unnamed_rows * ITEM_BYTES + largest_notes + self.unnamed_letters;
-        all.max().unwrap_or(0) + unnamed + TIMERS_OF_EVENT * self.timer_bytes
+        let timers = TIMERS_OF_EVENT * self.timer_bytes;
+        all.max().unwrap_or(0) + unnamed + timers + self.reported_letters
     }
 
     /// Whether `bytes` is within `limit_bytes` and so many transactions of this epoch.

@@ -457,3 +457,10 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Starting over with another file lost the timers that it could not parse](export-brings-unreadable-timers.md)
 - [`snapshot export --final` ended the ledger, and then refused its folder](final-export-ends-before-it-refuses.md)
 - [A restarted node gave up on its port while its predecessor was still exiting](restart-gives-up-on-its-port.md)
+- [A planned move, and a start-over without the order log, published records twice](successor-publishes-results-twice.md)
+- [A backup held an epoch beyond its ledger's end, so a move repeated outputs](backup-runs-beyond-the-end.md)
+- [After a start-over, every results partition was held](start-over-holds-every-partition.md)
+- [No ledger could take over from the backup of one with a hole in its topics](accepted-hole-blocks-every-restore.md)
+- [One busy partition left a gap in a backup](busy-lane-leaves-a-gap.md)
+- [A restore ran other SQL than the file that it named](restore-runs-another-sql-file.md)
+- [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)

@@ -8,6 +8,6 @@
 
 **What it costs.** About five more small reads of the ledger's store each second.
 
-**What remains.** No store can make a write depend on another object. A process that is paused between its check and its write can still store that one file.
+**What remains.** No store can make a write depend on another object. A process that is paused between its check and its write can still store that one file. [If that is `HALTED`, the heir ignores it.](paused-follower-halts-the-heir.md)
 
 **The tests.** Both in `tools/cli/tests/backup/strangers.rs`, which fail without the fix.

@@ -10,6 +10,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -23,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{LogSource, Report};
 
+const ARCHIVE: &str = "backups/log";
 const MAGIC: &[u8] = b"LLA\x01";
 const PIECE_BYTES: usize = 4 << 20;
 const PIECES_AHEAD: usize = 2;
@@ -31,11 +34,10 @@ const PIECES_AHEAD: usize = 2;
 struct Piece {
     path: String,
     offsets: Range<i64>,
-    bytes: u64,
 }
 
 fn folder(lane: LaneId) -> String {
-    format!("backups/log/{:04}", lane.0)
+    format!("{ARCHIVE}/{:04}", lane.0)
 }
 
 /// Oldest first.
@@ -43,7 +45,7 @@ async fn pieces(files: &Files, lane: LaneId) -> Result<Vec<Piece>> {
     let pieces = files.once().list(&folder(lane)).await?.into_iter().filter_map(|object| {
         let (from, to) = object.stem().split_once('-')?;
         let offsets = from.parse().ok()?..to.parse().ok()?;
-        Some(Piece { offsets, path: object.path, bytes: object.bytes })
+        Some(Piece { offsets, path: object.path })
     });
     Ok(pieces.collect())
 }
@@ -81,21 +83,39 @@ pub async fn shed_handovers(store: &CheckpointStore, awaited: &[Report]) -> Resu
     Ok(is_any_left)
 }
 
-/// Archives the records before `end` that a backup lacks, within one of `lanes` shares of the room.
+/// What the archive may still take. All lanes share it, as one may have all the load.
+pub struct Room(AtomicU64);
+
+impl Room {
+    /// Other shards may add the records of one trim each meanwhile.
+    pub async fn left(files: &Files, awaited: &[Report]) -> Result<Room> {
+        let most_bytes = awaited.iter().map(|report| report.archive_bytes).max().unwrap_or(0);
+        let held = files.once().list(ARCHIVE).await?;
+        let held_bytes = held.iter().map(|piece| piece.bytes).sum();
+        Ok(Room(most_bytes.saturating_sub(held_bytes).into()))
+    }
+
+    /// `false` if nothing was left.
+    fn take(&self, bytes: u64) -> bool {
+        let less = |left: u64| (left > 0).then(|| left.saturating_sub(bytes));
+        self.0.fetch_update(Relaxed, Relaxed, less).is_ok()
+    }
+}
+
+/// Archives the records before `end` that a backup lacks. `false` if the `room` did not last for them.
 pub async fn add(
     (log, files): (&dyn LogSource, &Files),
-    awaited: &[Report],
-    (lane, lanes): (LaneId, u16),
+    (awaited, room): (&[Report], &Room),
+    lane: LaneId,
     end: i64,
-) -> Result<()> {
-    let (awaited, held) = (awaited.iter(), pieces(files, lane).await?);
-    let most_bytes = awaited.clone().map(|report| report.archive_bytes).max().unwrap_or(0);
-    let held_bytes: u64 = held.iter().map(|piece| piece.bytes).sum();
-    let mut room_bytes = (most_bytes / u64::from(lanes)).saturating_sub(held_bytes);
-    let mut from = awaited.map(|report| lacks_from(report, lane)).min().unwrap_or(end);
-    from = held.iter().map(|piece| piece.offsets.end).fold(from, i64::max);
+) -> Result<bool> {
+    let mut from = awaited.iter().map(|report| lacks_from(report, lane)).min().unwrap_or(end);
+    from = pieces(files, lane).await?.iter().map(|piece| piece.offsets.end).fold(from, i64::max);
+    if from < end && !room.take(0) {
+        return Ok(false);
+    }
     let (mut stream, mut records, mut bytes) = (log.read(lane, from), Vec::new(), 0);
-    while from < end && room_bytes > 0 {
+    while from < end {
         let read = match stream.next().await.context("the lane can no longer be read")? {
             Err(error) => match error.downcast_ref() {
                 Some(&ReadError::Trimmed { first, .. }) if first > from => {
@@ -110,14 +130,16 @@ pub async fn add(
             bytes += record.len();
             records.push((offset, record));
             if from < end && (bytes >= PIECE_BYTES || offset + 1 >= end) {
+                if !room.take(std::mem::take(&mut bytes) as u64) {
+                    return Ok(false);
+                }
                 let path = format!("{}/{from:020}-{:020}.log", folder(lane), offset + 1);
                 files.upload(&path, encode(&std::mem::take(&mut records))).await?;
-                room_bytes = room_bytes.saturating_sub(std::mem::take(&mut bytes) as u64);
                 from = offset + 1;
             }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// As [`LogSource::read`], but records that were trimmed come from the archive if it has them.
@@ -187,4 +209,58 @@ fn decode(bytes: &Bytes) -> Result<Vec<(i64, Bytes)>, Malformed> {
         return Err(Malformed("it fails its checksum"));
     }
     reader.list(|reader| Ok((reader.number()?, bytes.slice_ref(reader.bytes()?))))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use ledgerline_config::CheckpointsConfig;
+
+    use super::*;
+
+    const RECORD_BYTES: usize = 1 << 20;
+
+    struct EndlessLog;
+
+    impl LogSource for EndlessLog {
+        fn read(&self, _: LaneId, offset: i64) -> BoxStream<'static, Result<Records>> {
+            let read = |offset| {
+                let records = vec![(offset, vec![0; RECORD_BYTES].into())];
+                Ok(Records { records, ..Records::default() })
+            };
+            stream::iter(offset..).map(read).boxed()
+        }
+
+        fn end(&self, _: LaneId) -> BoxFuture<'static, Result<i64>> {
+            std::future::pending().boxed()
+        }
+
+        fn now_ms(&self) -> Option<u64> {
+            None
+        }
+    }
+
+    #[tokio::test]
+    async fn one_lane_may_take_all_the_room_and_the_others_get_only_what_is_left() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = folder.path().display().to_string();
+        let location = CheckpointsConfig { url, ..Default::default() };
+        let files = CheckpointStore::open(&location).unwrap().files();
+        let report = serde_json::json!({
+            "url": "backup", "epoch": 1, "offsets": vec![0; 64], "current_to_ms": 0, "written_ms": 0,
+            "archive_seconds": 3600, "archive_bytes": 16 * RECORD_BYTES,
+        });
+        let awaited = [serde_json::from_value(report).unwrap()];
+        for (lane, end, fits, archived) in [(0, 12, true, 12), (1, 12, false, 4), (2, 1, false, 0)]
+        {
+            let room = Room::left(&files, &awaited).await.unwrap();
+            let added = add((&EndlessLog, &files), (&awaited, &room), LaneId(lane), end).await;
+            let last = pieces(&files, LaneId(lane)).await.unwrap().pop();
+            assert_eq!(
+                (added.unwrap(), last.map_or(0, |piece| piece.offsets.end)),
+                (fits, archived)
+            );
+        }
+    }
 }

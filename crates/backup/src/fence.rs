@@ -72,7 +72,7 @@ impl Replaced {
         let reason = self.to_string();
         let halt = || async {
             match store.identity_in(0).await?.ledger == self.ledger {
-                true => store.halt(&reason).await.map(|()| true),
+                true => store.halt_only(self.ledger, &reason).await.map(|()| true),
                 false => Ok(false),
             }
         };

@@ -107,6 +107,11 @@ impl Route {
         self.points.last().is_some_and(|point| point.epoch < self.epoch)
     }
 
+    /// The earliest checkpoint from which it can start. No replay makes the files of that one again.
+    pub fn oldest_point(&self) -> Epoch {
+        self.points[0].epoch
+    }
+
     /// Gives up the nearest `count` points, or all but the oldest. `false` if there is no other.
     pub fn go_back(&mut self, count: usize) -> bool {
         let before = self.points.len();
@@ -245,17 +250,15 @@ impl Backup {
         let mut files = contents.files(&self.files).map_err(of_backup)?;
         let mut segments = self.store.segments_of(contents.manifest.segment_epochs()).await?;
         if segments.len() <= MOST_SEGMENTS_TRACED {
-            let followed = &mut Default::default();
-            let linked = self.store.linked_segments(&contents.manifest, followed);
-            segments = linked.await.map_err(of_backup)?;
+            segments = self.linked_segments(&contents.manifest).await.map_err(of_backup)?;
         }
         files.extend(segments);
         Ok(Point { contents, documents, files })
     }
 
-    /// Fails as for a missing file unless a point's `files` hold every segment that it links to.
-    pub async fn check_segments(&self, manifest: &Manifest, files: &[DataFile]) -> Result<()> {
-        Ok(self.store.check_segments(manifest, files).await?)
+    /// The segments that a point's catalogs link to, whether or not it has them.
+    pub async fn linked_segments(&self, manifest: &Manifest) -> Result<Vec<DataFile>> {
+        Ok(self.store.linked_segments(manifest, &mut Default::default()).await?)
     }
 }
 

@@ -225,8 +225,12 @@ impl Check<'_> {
         let files = self.note(contents.files(&backup.files).map_err(Into::into))?;
         self.read(files.unwrap_or_default()).await?;
         let segments = backup.store.linked_segments(&contents.manifest, &mut self.links).await;
-        let segments = self.note(segments.map_err(Into::into))?;
-        self.read(segments.unwrap_or_default()).await?;
+        let mut segments = self.note(segments.map_err(Into::into))?.unwrap_or_default();
+        if let Some(documents) = self.note(backup.documents(point.documents).await)? {
+            let holes = backup.files.holes_in(&documents)?;
+            segments.retain(|segment| !holes.contains(&segment.path));
+        }
+        self.read(segments).await?;
         Ok(contents.manifest.checkpoint.lanes.first().map(|lane| lane.digest))
     }
 

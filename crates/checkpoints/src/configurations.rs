@@ -24,7 +24,6 @@ use super::row_file::RowFile;
 use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
 const FINAL: &str = "final.json";
-const ALL_PUBLISHED: &str = "all-published.json";
 
 /// A configuration that may follow the running one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,16 +178,6 @@ impl CheckpointStore {
     /// publish.
     pub async fn mark_final(&self, epoch: Epoch) -> Result<()> {
         self.objects.put(FINAL, document::encode(&epoch)).await
-    }
-
-    /// Notes that Kafka was seen to hold every record of a ledger that has ended at this checkpoint.
-    pub async fn mark_all_published(&self, epoch: Epoch) -> Result<()> {
-        self.objects.put(ALL_PUBLISHED, document::encode(&epoch)).await
-    }
-
-    /// The checkpoint that was given to [`Self::mark_all_published`], if any.
-    pub async fn all_published(&self) -> Result<Option<Epoch>> {
-        self.objects.find(ALL_PUBLISHED).await
     }
 
     /// Whether this checkpoint is [marked as final](Self::mark_final).

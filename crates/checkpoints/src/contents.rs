@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, Partition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,7 +22,9 @@ use super::objects::{REQUESTS_AT_ONCE, Underlay, spawn_blocking};
 use super::part::PartRecord;
 use super::pin::Pin;
 use super::plan::{Layer, cheapest, cut};
+use super::results::oldest_in;
 use super::row_file::RowFile;
+use super::topics::HOLES;
 use super::{
     CONFIGURATIONS, CheckpointStore, Files, IDENTITY, LAYERS, MANIFESTS, Manifest, PARTS, Result,
     cases, document,
@@ -137,6 +139,15 @@ impl Contents {
         Ok(rows.chain(others.into_iter().map(DataFile::named)).collect())
     }
 
+    /// As [`CheckpointStore::oldest_results`], in a store that is made of it.
+    pub fn oldest_results(&self, store: &Files) -> Result<BTreeMap<Partition, u64>> {
+        let mut segments = Vec::new();
+        for Index { path, bytes, .. } in self.indexes.iter().filter(|index| index.has_results) {
+            segments.extend(store.decode::<PartRecord>(path, bytes)?.results);
+        }
+        Ok(oldest_in(segments, &self.manifest.checkpoint))
+    }
+
     /// Strikes from its parts the results and keys that it does without. Whoever copies a store that is
     /// made of it would otherwise look for those files.
     pub(super) fn strike_unneeded_results(&mut self, store: &Files) -> Result<()> {
@@ -226,7 +237,7 @@ impl CheckpointStore {
 
     /// The identity, the configurations and the verdicts that the epochs so far have run under.
     pub async fn documents(&self) -> Result<Documents> {
-        let mut paths = Vec::from([IDENTITY, LOSSES].map(String::from));
+        let mut paths = Vec::from([IDENTITY, LOSSES, HOLES].map(String::from));
         paths.extend([RERUNS, PUBLISHED_ENDS].into_iter().flatten().map(String::from));
         for folder in [CONFIGURATIONS, "forms"] {
             paths.extend(self.objects.list(folder).await?.into_iter().map(|object| object.path));

@@ -15,9 +15,7 @@ use ledgerline_protocol::Epoch;
 
 use super::layer::LayerName;
 use super::manifest::manifest_path;
-use super::{
-    CheckpointStore, CheckpointStoreError, HALTED, LAYERS, MANIFESTS, PARTS, Result, Retention,
-};
+use super::{CheckpointStore, CheckpointStoreError, LAYERS, MANIFESTS, PARTS, Result, Retention};
 
 const DISPUTED: &str = "disputed";
 const CLAIM: &str = "disputed/claim";
@@ -38,13 +36,13 @@ impl CheckpointStore {
     pub async fn will_discard(&self) -> Result<bool> {
         let Some(trusted) = self.disputes().await?.into_iter().next() else { return Ok(false) };
         let newest = self.checkpoints().await?.pop();
-        Ok(newest > Some(trusted) && self.objects.once().get(HALTED).await?.is_none())
+        Ok(newest > Some(trusted) && self.halt_reason().await?.is_none())
     }
 
     /// Discards the checkpoints that are in doubt, unless the ledger is still halted. `node` is this
     /// process's name. If another node is at it, the error is one to try again after.
     pub async fn settle_disputes(&self, node: &str) -> Result<()> {
-        if self.disputes().await?.is_empty() || self.objects.once().get(HALTED).await?.is_some() {
+        if self.disputes().await?.is_empty() || self.halt_reason().await?.is_some() {
             return Ok(());
         }
         let owner = self.objects.once().create(CLAIM, Bytes::from(node.to_owned())).await?;

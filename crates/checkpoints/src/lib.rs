@@ -112,6 +112,7 @@ mod pins;
 mod placements;
 mod plan;
 mod planes;
+mod publication;
 mod recall;
 mod refusals;
 mod released;
@@ -141,6 +142,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_protocol::{Epoch, Partition};
 use ledgerline_support::lenders::Lenders;
@@ -181,6 +183,7 @@ pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
 pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
+pub use self::publication::{Publication, count_given_up};
 pub use self::recall::KnownResults;
 use self::released::Released;
 pub use self::row_file::Row;
@@ -200,6 +203,8 @@ const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 
 const IDENTITY: &str = "ledger.json";
 const HALTED: &str = "HALTED";
+/// In that file, it comes before the id of the only ledger that is meant.
+const ADDRESSEE: &str = "\nThis concerns ledger ";
 const ORDER_LOG: &str = "order-log.json";
 const MANIFESTS: &str = "manifests";
 const PARTS: &str = "parts";
@@ -294,7 +299,35 @@ impl CheckpointStore {
 
     /// Keeps all nodes from starting until an operator has looked. The first reason given stays.
     pub async fn halt(&self, reason: &str) -> Result<()> {
-        self.objects.once().create(HALTED, format!("{reason}\n").into()).await.map(drop)
+        let (objects, text) = (self.objects.once(), Bytes::from(format!("{reason}\n")));
+        let stored = objects.create(HALTED, text.clone()).await?;
+        match stored != text && self.is_meant_for_another(&stored).await? {
+            true => objects.put(HALTED, text).await,
+            false => Ok(()),
+        }
+    }
+
+    /// As [`Self::halt`], for a process that may outlive this `ledger`. If another ledger has the store
+    /// by the time that the write lands, that one runs on.
+    pub async fn halt_only(&self, ledger: u64, reason: &str) -> Result<()> {
+        self.halt(&format!("{reason}{ADDRESSEE}{ledger:016x}")).await
+    }
+
+    /// Why the ledger is halted, if it is.
+    async fn halt_reason(&self) -> Result<Option<Bytes>> {
+        match self.objects.once().get(HALTED).await? {
+            Some(reason) if self.is_meant_for_another(&reason).await? => Ok(None),
+            reason => Ok(reason),
+        }
+    }
+
+    async fn is_meant_for_another(&self, reason: &[u8]) -> Result<bool> {
+        let reason = String::from_utf8_lossy(reason);
+        let named = reason.trim_end().rsplit_once(ADDRESSEE);
+        let Some(ledger) = named.and_then(|(_, id)| u64::from_str_radix(id, 16).ok()) else {
+            return Ok(false);
+        };
+        Ok(self.identity().await?.is_some_and(|own| own.ledger != ledger))
     }
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
@@ -307,7 +340,7 @@ impl CheckpointStore {
     /// The cheaper half of [`Self::check_not_halted`]. It misses a halt that has been lifted since,
     /// and has left checkpoints in doubt.
     pub async fn check_no_halt_marker(&self) -> Result<()> {
-        let Some(reason) = self.objects.once().get(HALTED).await? else { return Ok(()) };
+        let Some(reason) = self.halt_reason().await? else { return Ok(()) };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(

@@ -56,7 +56,7 @@ impl CheckpointStore {
 
     /// Whether the ledger is halted, and because of its order log.
     pub async fn is_halted_for_order_log(&self) -> Result<bool> {
-        let reason = self.objects.once().get(HALTED).await?;
+        let reason = self.halt_reason().await?;
         Ok(reason.is_some_and(|it| it.starts_with(ORDER_LOG_IN_DOUBT.as_bytes())))
     }
 
@@ -88,7 +88,7 @@ impl CheckpointStore {
         let losses = LogLosses { accepted, ..LogLosses::default() };
         self.objects.put(LOSSES, document::encode(&losses)).await?;
         // Checkpoints that are in doubt do not count, as the next node to start deals with those.
-        match self.objects.once().get(HALTED).await? {
+        match self.halt_reason().await? {
             Some(reason) if !reason.starts_with(ORDER_LOG_IN_DOUBT.as_bytes()) => {
                 self.check_not_halted().await
             }

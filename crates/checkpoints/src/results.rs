@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, OutputKind, Partition, Results};
 use ledgerline_support::packing::Probe;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -154,21 +154,13 @@ impl CheckpointStore {
     /// For each partition that has had results, the number of the first from which on all are kept.
     pub async fn oldest_results(&self) -> Result<BTreeMap<Partition, u64>> {
         let newest = self.newest_manifest().await?.checkpoint;
-        let mut oldest: BTreeMap<_, _> =
-            newest.lanes.iter().flat_map(LaneState::result_counts).collect();
         let listed = self.objects.list(PARTS).await?;
         let parts = stream::iter(listed.iter().filter_map(|it| LayerName::parse(it.stem())))
             .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await });
         let parts: Vec<_> = parts.buffered(REQUESTS_AT_ONCE).try_collect().await?;
         let mut segments: Vec<_> = parts.into_iter().flatten().flat_map(|it| it.results).collect();
         segments.extend(self.tails().await?);
-        segments.sort_by_key(|segment| Reverse(segment.counts.end));
-        for ResultsSegment { partition, counts, .. } in segments {
-            if let Some(first) = oldest.get_mut(&partition).filter(|it| **it <= counts.end) {
-                *first = counts.start.min(*first);
-            }
-        }
-        Ok(oldest)
+        Ok(oldest_in(segments, &newest))
     }
 
     /// Fails unless the results of a part's posted events are as they were written.
@@ -198,6 +190,22 @@ impl CheckpointStore {
         let decode = move || segment.decode(&stored).map_err(|e| objects.corrupt(&segment.path, e));
         spawn_blocking(decode).await
     }
+}
+
+/// For each partition of a checkpoint, the first result from which on `segments` hold all.
+pub(super) fn oldest_in(
+    mut segments: Vec<ResultsSegment>,
+    checkpoint: &Checkpoint,
+) -> BTreeMap<Partition, u64> {
+    let mut oldest: BTreeMap<_, _> =
+        checkpoint.lanes.iter().flat_map(LaneState::result_counts).collect();
+    segments.sort_by_key(|segment| Reverse(segment.counts.end));
+    for ResultsSegment { partition, counts, .. } in segments {
+        if let Some(first) = oldest.get_mut(&partition).filter(|first| **first <= counts.end) {
+            *first = counts.start.min(*first);
+        }
+    }
+    oldest
 }
 
 impl ResultsSegment {

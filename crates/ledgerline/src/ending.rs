@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
-use ledgerline_checkpoints::{CheckpointStore, Manifest, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Publication, Verdict, count_given_up};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka_connector::Published;
-use ledgerline_protocol::{Decision, LaneState, Mark, Partition};
+use ledgerline_protocol::{Mark, Partition};
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
@@ -61,7 +61,7 @@ impl Goal {
     "Kafka may lack up to {0} of the ledger's results. \
      Bring Kafka back, and run this command again. If a topic is lost or held, first start the \
      nodes and cure what `status` reports. To leave them to the next ledger, which \
-     then also repeats some, pass --accept-missing-results"
+     repeats whatever Kafka is not seen to hold, pass --accept-missing-results"
 )]
 pub(crate) struct Unpublished(u64);
 
@@ -129,38 +129,51 @@ impl<'a> Results<'a> {
         Ok(())
     }
 
-    /// Asks the brokers. The results of a partition that gives no answer all count as unpublished.
-    pub async fn count_unpublished(&self) -> Result<u64> {
-        let Some(kafka) = &self.kafka else { return Ok(0) };
+    /// Notes for a successor how many of them the brokers hold now.
+    pub async fn note_published(&self) -> Result<()> {
+        let Some(kafka) = &self.kafka else { return Ok(()) };
+        let (files, epoch) = (self.checkpoint_store.files(), self.manifest.epoch());
+        let mut counts = BTreeMap::new();
+        if let Ok(partitions) = timeout(PATIENCE_TO_WARN, kafka.partitions()).await {
+            // The command may be repeated after the topics were deleted.
+            if let Some((noted, Publication::Counts(earlier))) = files.publication().await?
+                && noted == epoch
+            {
+                counts = earlier;
+            }
+            let held = self.count_published(kafka, &partitions).await?;
+            counts.extend(partitions.into_iter().zip(held));
+        }
+        Ok(files.note_publication(epoch, &Publication::Counts(counts)).await?)
+    }
+
+    /// Asks the brokers. A partition that gives no answer counts as empty.
+    async fn count_published(&self, kafka: &Published, asked: &[Partition]) -> Result<Vec<u64>> {
         let lanes = &self.manifest.checkpoint.lanes;
         let marks = lanes.iter().map(|lane| self.checkpoint_store.load_marks(lane));
         let marks = BTreeMap::from_iter(try_join_all(marks).await?.into_iter().flatten());
-        let due = lanes.iter().flat_map(|lane| {
+        let counts = asked.iter().map(|&partition| {
+            let saved = marks.get(&partition).map_or(Mark::default(), |marks| marks.newest);
+            let published = timeout(PATIENCE_TO_WARN, kafka.count(partition, saved));
+            async move { published.await.unwrap_or(0) }
+        });
+        Ok(join_all(counts).await)
+    }
+
+    /// How many of them the brokers are not seen to hold.
+    pub async fn count_unpublished(&self) -> Result<u64> {
+        let Some(kafka) = &self.kafka else { return Ok(0) };
+        let due = self.manifest.checkpoint.lanes.iter().flat_map(|lane| {
             let counts =
                 lane.result_counts().filter(|(partition, _)| kafka.has_topic_for(*partition));
             counts.filter(|&(partition, count)| count > count_given_up(lane, partition))
         });
-        let due = Vec::from_iter(due);
+        let (due, counts): (Vec<_>, Vec<_>) = due.unzip();
         // This also brings the partitions' leaders up to date.
         if due.is_empty() || timeout(PATIENCE_TO_WARN, kafka.partitions()).await.is_err() {
-            return Ok(due.iter().map(|(_, count)| count).sum());
+            return Ok(counts.iter().sum());
         }
-        let lacking = due.into_iter().map(|(partition, count)| {
-            let saved = marks.get(&partition).map_or(Mark::default(), |marks| marks.newest);
-            let published = timeout(PATIENCE_TO_WARN, kafka.count(partition, saved));
-            async move { count.saturating_sub(published.await.unwrap_or(0)) }
-        });
-        Ok(join_all(lacking).await.into_iter().sum())
+        let published = self.count_published(kafka, &due).await?;
+        Ok(counts.iter().zip(published).map(|(count, held)| count.saturating_sub(held)).sum())
     }
-}
-
-/// How many of a partition's results an operator has declared to be published or too old.
-fn count_given_up(lane: &LaneState, partition: Partition) -> u64 {
-    let replaced = lane.replacements.iter().flat_map(|it| it.origins.iter().copied());
-    let released = lane.decisions.iter().filter_map(|decision| match *decision {
-        Decision::ReleaseResults { partition, mark } => Some((partition, mark)),
-        _ => None,
-    });
-    let own = replaced.chain(released).filter(|(it, _)| *it == partition);
-    own.map(|(_, mark)| mark.count).max().unwrap_or(0)
 }

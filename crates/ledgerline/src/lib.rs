@@ -25,7 +25,7 @@ use ledgerline_config::identity::OtherTables;
 
 pub use commands::Command;
 #[doc(hidden)]
-pub use commands::{Deployment, own_sql, sql_of_origin};
+pub use commands::{Deployment, own_sql, sql_of_origin, sql_to_continue};
 pub use ledgerline_api::*;
 pub use ledgerline_server::embedded;
 pub use process::{run, shutdown_signal, version};

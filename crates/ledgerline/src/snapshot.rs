@@ -86,7 +86,7 @@ pub async fn export_accepting_missing_events(
 
 /// As [`export_accepting_missing_events`]. But if the ledger is halted because its order log has lost
 /// batches, this also holds the events that the log still has, as far as they can be replayed. It
-/// changes nothing in the order log, in the checkpoint store or in Kafka. The replay's checkpoint is
+/// changes nothing in the order log, in the checkpoints or in Kafka. The replay's checkpoint is
 /// kept in a hidden folder of the export, so that a new ledger can continue it.
 pub async fn export_what_is_left(
     application: Arc<Application>,
@@ -96,6 +96,7 @@ pub async fn export_what_is_left(
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
     if !checkpoint_store.is_halted_for_order_log().await? {
+        note_published(&application, config, &checkpoint_store).await;
         return write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection)
             .await;
     }
@@ -120,6 +121,8 @@ pub async fn export_what_is_left(
         );
         None
     });
+    let exported = salvaged.as_ref().map_or(&checkpoint_store, |(copy, ..)| copy);
+    note_published(&application, config, exported).await;
     let Some((copy, location, folder)) = salvaged else {
         return write(application, (checkpoint_store, Some(&config.checkpoints)), out, selection)
             .await;
@@ -133,6 +136,18 @@ pub async fn export_what_is_left(
         }
     }
     Ok(snapshot)
+}
+
+/// Spares a successor of the newest checkpoint the records that an outside Kafka holds.
+pub(crate) async fn note_published(
+    application: &Arc<Application>,
+    config: &Config,
+    store: &CheckpointStore,
+) {
+    let noted = async { Results::newest(application, config, store).await?.note_published().await };
+    if let Err(error) = noted.await {
+        tracing::warn!("a successor may publish this ledger's last results again: {error:#}");
+    }
 }
 
 /// The snapshot that [`export`] would write, to be read without writing it.
@@ -195,7 +210,9 @@ pub async fn end_ledger(
         false => replay_here(application, config, &checkpoint_store, goal).await?,
     }
     let end = checkpoint_store.newest_manifest().await?.epoch();
-    if config.kafka.is_some() && !accepts_missing_results {
+    if accepts_missing_results {
+        Results::newest(application, config, &checkpoint_store).await?.note_published().await?;
+    } else if config.kafka.is_some() {
         checkpoint_store.mark_all_published(end).await?;
     }
     Ok(checkpoint_store.mark_final(end).await?)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use clap::{Arg, ArgMatches, Command, value_parser};
 use ledgerline::erased::SqlSource;
-use ledgerline::{Application, own_sql, sql_of_origin};
+use ledgerline::{Application, own_sql, sql_of_origin, sql_to_continue};
 use ledgerline_config::identity::{OtherSql, SqlFile};
 use ledgerline_sql::Diagnostic;
 
@@ -65,7 +65,19 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
         let given = read(path)?;
         let application = compile_or_exit(path, &given);
         return match own_sql(matches).await {
-            None => run(application).await,
+            None => match sql_to_continue(matches, compile_stored).await? {
+                None => run(application).await,
+                Some(old) if old.source.text == given.source.text => {
+                    run(compile_stored(&old)?).await
+                }
+                Some(old) => bail!(
+                    "the ledger that is to be continued runs SQL that {}, so this is another \
+                     application or version than {}. No ledger was created. Name no file, and \
+                     `deploy` this one afterwards. Or restore a moment at which it ran",
+                    first_difference(&old.source.text, &given.source.text),
+                    path.display()
+                ),
+            },
             // The file may have been renamed, and the ledger keeps its name.
             Some(Some(stored)) if stored.source.text == given.source.text => {
                 run(compile_stored(&stored)?).await
@@ -83,7 +95,13 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
     }
     let stored = match own_sql(matches).await {
         Some(own) => own,
-        None => sql_of_origin(matches).await,
+        None => match sql_of_origin(matches).await {
+            // The command itself reports whatever keeps it from finding that moment.
+            Some(any) => {
+                sql_to_continue(matches, compile_stored).await.ok().flatten().or(Some(any))
+            }
+            None => None,
+        },
     };
     let application = stored.as_ref().map_or_else(|| Ok(built_in.into()), compile_stored)?;
     let outcome = run(application).await;

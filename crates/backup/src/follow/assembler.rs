@@ -31,6 +31,8 @@ pub(super) struct Assembler {
     pub late: Vec<LateReceipt>,
     /// The latest that any record shows which was taken, or that the first cursor did.
     pub logic: Logic,
+    /// Whether the ledger has ended at the cursor. Lanes may have logged batches beyond it, which never run.
+    has_ended: bool,
 }
 
 struct Lane {
@@ -55,7 +57,7 @@ struct Waiting {
 }
 
 impl Assembler {
-    pub fn new(ledger: u64, cursor: Cursor) -> Assembler {
+    pub fn new(ledger: u64, cursor: Cursor, has_ended: bool) -> Assembler {
         let lanes = cursor.checkpoint.lanes.iter().cloned().map(|state| {
             let (batches, receipts, settled, waived) = Default::default();
             Lane { state, batches, receipts, settled, waived }
@@ -63,7 +65,7 @@ impl Assembler {
         let claims = cursor.checkpoint.lanes.iter().map(|state| state.claim);
         let logic = Logic { claim: claims.max().unwrap_or_default(), waivers: 0 };
         let (checkpoint, late) = Default::default();
-        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint, late, logic }
+        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint, late, logic, has_ended }
     }
 
     /// Takes a lane's next record, as it is `stored` and as it is `unpacked`.
@@ -104,6 +106,9 @@ impl Assembler {
             return Ok(());
         };
         lane.state.digest = batch.digest;
+        if self.has_ended {
+            return Ok(());
+        }
         lane.batches.push_back(Waiting {
             record: stored,
             log_offset: offset + 1,
@@ -200,5 +205,32 @@ impl Assembler {
         (cursor.checkpoint.epoch, cursor.verdicts) = (epoch, verdicts.unwrap_or(cursor.verdicts));
         let (time_ms, digest) = (cursor.time_ms, cursor.checkpoint.lanes[0].digest);
         Some(LoggedEpoch { time_ms, follows, digest, ends_configuration, batches })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::Layout;
+    use ledgerline_protocol::batch::Header;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_beyond_the_ledgers_end_makes_no_epoch() {
+        for has_ended in [false, true] {
+            let checkpoint = Checkpoint::genesis(&Layout { lanes: 1, ..Layout::default() }, []);
+            let follows = checkpoint.lanes[0].digest;
+            let cursor = serde_json::json!({
+                "checkpoint": checkpoint, "configuration": 1, "time_ms": 0, "verdicts": 0,
+            });
+            let mut assembler =
+                Assembler::new(7, serde_json::from_value(cursor).unwrap(), has_ended);
+            let header = Header { epoch: Epoch(1), follows, ..Header::default() };
+            let (record, _) = Batch::encode(7, header, Default::default());
+            assembler.take((LaneId(0), 0), record.clone(), &record).unwrap();
+
+            assert_eq!(assembler.next_epoch(|| None).is_none(), has_ended);
+            assert!(assembler.is_drained() && assembler.read_to(LaneId(0)) == 1);
+        }
     }
 }

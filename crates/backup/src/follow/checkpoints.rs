@@ -229,7 +229,16 @@ impl Copier<'_> {
         files.extend(segments.into_iter().filter(|file| !copied.contains(&file.path)));
 
         let copies = stream::iter(files).map(|file: DataFile| async move {
-            let bytes = file.read(from).await?;
+            let bytes = match file.read(from).await {
+                // Nothing else depends on it, so it must not cost the backup every later moment.
+                Err(error @ CheckpointStoreError::Corrupt { .. })
+                    if file.segment_epoch().is_some() =>
+                {
+                    tracing::warn!("the backup goes without some records of topics: {error}");
+                    return Ok(file.path);
+                }
+                read => read?,
+            };
             follower.upload(&file.path, bytes).await.map(|()| file.path)
         });
         let mut copies = pin!(copies.buffer_unordered(FILES_AT_ONCE));

@@ -83,7 +83,8 @@ pub(super) async fn copy(
     let (follower, after) = (&session.follower, session.reach.borrow().cursor.clone());
     let (ledger, documents) = (follower.backup.ledger(), follower.copy_documents().await?);
     let (first, configuration) = (after.epoch().next(), after.configuration);
-    let assembler = Assembler::new(ledger, after.clone());
+    let identity = follower.store.read(|store| store.identity_in(configuration)).await?;
+    let assembler = Assembler::new(ledger, after.clone(), identity.configuration.has_ended);
     let mut copier = Copier {
         session,
         lanes: open_lanes(follower, &after),
@@ -281,7 +282,8 @@ impl Copier<'_> {
         cursor.configuration = next.configuration();
         cursor.checkpoint.deal_lanes(&before, &next.identity.layout, cursor.configuration);
         self.lanes = open_lanes(follower, &cursor);
-        self.assembler = Assembler::new(follower.backup.ledger(), cursor);
+        let has_ended = next.identity.configuration.has_ended;
+        self.assembler = Assembler::new(follower.backup.ledger(), cursor, has_ended);
         Ok(())
     }
 

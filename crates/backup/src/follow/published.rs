@@ -1,25 +1,14 @@
-//! Noting that a ledger has ended with all its records in Kafka, so that its heir need not publish them.
+//! Noting what an outside Kafka held when the ledger ended, so that its heir need not publish that.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::Result;
-use ledgerline_checkpoints::{Files, Manifest};
-use ledgerline_protocol::Epoch;
+use ledgerline_checkpoints::{Manifest, Publication};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{Follower, NOTE_EVERY};
-use crate::Backup;
-
-const ALL_PUBLISHED: &str = "all-published.json";
-
-impl Backup {
-    /// Whether its ledger ended at this epoch, and an outside Kafka then held all its results and outputs.
-    pub async fn was_all_published_at(&self, epoch: Epoch) -> Result<bool> {
-        Ok(self.find_whole(ALL_PUBLISHED).await? == Some(epoch))
-    }
-}
 
 impl Follower {
     /// A ledger ends at a checkpoint, and publishes its last records some time later.
@@ -38,12 +27,23 @@ impl Follower {
 
     /// Returns at once unless the ledger has ended.
     async fn await_published_end(&self) -> Result<()> {
-        while self.store.read(|store| store.current_identity()).await?.configuration.has_ended {
-            if let Some(epoch) = self.store.read(|store| store.all_published()).await? {
-                self.clearance().await;
-                return Ok(self.backup.files.put(ALL_PUBLISHED, Files::encode(&epoch)).await?);
+        if !self.store.read(|store| store.current_identity()).await?.configuration.has_ended {
+            return Ok(());
+        }
+        let end = self.store.read(|store| store.newest_manifest()).await?.epoch();
+        let mut copied = None;
+        while copied != Some(Publication::All) {
+            let noted = self.store.read(|store| async move { store.files().publication().await });
+            // An export from before the end may have left a note too.
+            let noted = noted.await?.filter(|(epoch, _)| *epoch >= end);
+            match noted.filter(|(_, publication)| Some(publication) != copied.as_ref()) {
+                Some((epoch, publication)) => {
+                    self.clearance().await;
+                    self.backup.files.note_publication(epoch, &publication).await?;
+                    copied = Some(publication);
+                }
+                None => sleep(NOTE_EVERY).await,
             }
-            sleep(NOTE_EVERY).await;
         }
         Ok(())
     }

@@ -8,7 +8,27 @@ use ledgerline_protocol::Epoch;
 
 use super::segment::SegmentName;
 use crate::objects::REQUESTS_AT_ONCE;
-use crate::{CheckpointStore, DataFile, Manifest, Result};
+use crate::{CheckpointStore, DataFile, Documents, Files, Manifest, Result, document};
+
+pub(crate) const HOLES: &str = "holes.json";
+
+/// The paths of segments that catalogs link to, and that are lost for good.
+pub type Holes = BTreeSet<String>;
+
+impl Files {
+    /// The [holes](CheckpointStore::holes) of the ledger that has these documents.
+    pub fn holes_in(&self, documents: &Documents) -> Result<Holes> {
+        let holes = documents.get(HOLES).map(|text| self.decode(HOLES, text.as_bytes()));
+        Ok(holes.transpose()?.unwrap_or_default())
+    }
+}
+
+impl DataFile {
+    /// If it is a segment, the checkpoint that has saved it.
+    pub fn segment_epoch(&self) -> Option<Epoch> {
+        Some(SegmentName::parse(&self.path, self.path.rsplit_once('/')?.0)?.epoch)
+    }
+}
 
 /// The indexes of segments that have been followed already, by segment and position.
 #[derive(Default)]
@@ -37,13 +57,16 @@ impl CheckpointStore {
         Ok(paths.map(DataFile::named).collect())
     }
 
-    /// Fails as for a missing file unless `files` hold every segment that a checkpoint links to.
-    pub async fn check_segments(&self, manifest: &Manifest, files: &[DataFile]) -> Result<()> {
-        let held = HashSet::<&str>::from_iter(files.iter().map(|file| file.path.as_str()));
-        let linked = self.linked_segments(manifest, &mut FollowedLinks::default()).await?;
-        match linked.iter().find(|segment| !held.contains(segment.path.as_str())) {
-            Some(lost) => Err(self.objects.missing(&lost.path)),
-            None => Ok(()),
+    /// The segments that the ledger has lacked from its start, as its operator accepted.
+    pub async fn holes(&self) -> Result<Holes> {
+        Ok(self.objects.find(HOLES).await?.unwrap_or_default())
+    }
+
+    /// Records them in the store of a ledger that is about to be created.
+    pub async fn note_holes(&self, holes: &Holes) -> Result<()> {
+        match holes.is_empty() {
+            true => self.objects.delete(vec![HOLES.into()]).await,
+            false => self.objects.put(HOLES, document::encode(holes)).await,
         }
     }
 

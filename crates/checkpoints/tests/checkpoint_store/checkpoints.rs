@@ -316,3 +316,16 @@ fn a_halted_ledger_is_refused_until_its_marker_is_removed() {
     fs::remove_file(marker).unwrap();
     wait(ledger.checkpoint_store.check_not_halted()).unwrap();
 }
+
+#[test]
+fn a_halt_that_is_meant_for_another_ledger_stops_nothing_and_hides_no_other() {
+    let ledger = Ledger::in_folder(1, 9);
+    let store = &ledger.checkpoint_store;
+    let own = wait(store.identity_in(0)).unwrap().ledger;
+    wait(store.halt_only(own ^ 1, "its predecessor is fenced")).unwrap();
+    wait(store.check_not_halted()).unwrap();
+
+    wait(store.halt_only(own, "its backup is fenced")).unwrap();
+    let message = wait(store.check_not_halted()).unwrap_err().to_string();
+    assert!(message.contains("its backup is fenced"), "{message}");
+}

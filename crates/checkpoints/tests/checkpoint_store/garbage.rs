@@ -175,6 +175,28 @@ fn a_partitions_last_results_outlive_their_parts_while_collectors_race() {
 }
 
 #[test]
+fn a_copy_of_a_checkpoint_claims_only_the_results_that_it_takes_along() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    let store = ledger.checkpoint_store.clone();
+    for _ in 0..20 {
+        ledger.run(1);
+        ledger.merge(SHARD);
+        store.release_results_before(PARTITION, 0..ledger.result_count() / 2);
+        wait(store.collect_garbage(SHARD, IMPATIENT)).unwrap();
+    }
+    let newest = wait(store.newest_manifest()).unwrap();
+    let (contents, _hold) = wait(store.contents(newest, true, &mut Default::default())).unwrap();
+    let first = contents.oldest_results(&store.files()).unwrap()[&PARTITION];
+    assert_eq!(wait(store.oldest_results()).unwrap()[&PARTITION], 0);
+
+    std::fs::remove_dir_all(ledger.folder().join("tails")).unwrap();
+    assert!(wait(store.results_from(PARTITION, first - 1)).unwrap_err().is_missing());
+    for count in first..ledger.result_count() {
+        assert!(!wait(store.results_from(PARTITION, count)).unwrap().is_empty());
+    }
+}
+
+#[test]
 fn results_that_must_stay_do_not_keep_their_deltas() {
     let mut ledger = Ledger::in_folder(1, 3);
     let row_files = (0..60).map(|_| {

@@ -261,7 +261,7 @@ async fn verify(application: &Arc<Application>, backup: Backup, files_only: bool
     ensure!(!spans.is_empty(), "the backup has no moment yet; let `backup follow` run");
     if !files_only {
         let mut restore = Restore::find(application, backup, Moment::Latest).await?;
-        restore.replay(&Default::default(), None).await?;
+        restore.replay(&Default::default()).await?;
         println!("Restored {}.", restore.describe());
     }
     println!("The backup is whole.");

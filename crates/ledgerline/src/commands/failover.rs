@@ -87,16 +87,17 @@ pub(super) async fn fence(
     Ok(())
 }
 
-/// It also refuses a backup that this binary could not restore, before that is fenced.
+/// It also refuses a backup that this binary could not restore, before that is fenced. If it
+/// `is_strict`, it waits for the follower, and refuses whatever would cost the heir anything.
 async fn holds_the_end(
     application: &Arc<Application>,
     backup: &Backup,
-    waits: bool,
+    is_strict: bool,
 ) -> Result<bool> {
     let began = Instant::now();
     loop {
         let (fenced, damage) = backup.as_if_fenced().await?;
-        if let Some(damage) = damage.filter(|_| waits) {
+        if let Some(damage) = damage.filter(|_| is_strict) {
             return Err(damage.context(
                 "the backup's last epochs cannot be read. Nothing was fenced. Repeat this once `backup \
                  follow` has copied a later checkpoint, or to go without them, pass --accept-data-loss",
@@ -105,13 +106,24 @@ async fn holds_the_end(
         let restore = Restore::find(application, fenced, Moment::Latest).await?;
         let identity = restore.identity().await?;
         let has_ended = identity.configuration.has_ended;
-        let patience = if has_ended { CHECKPOINT_PATIENCE } else { END_PATIENCE };
-        // The follower notes that a moment after the end, unless missing results were accepted.
-        let awaits_note = identity.kafka.is_some()
-            && began.elapsed() < END_PATIENCE
-            && !backup.was_all_published_at(restore.epoch()).await?;
-        let is_whole = has_ended && !restore.needs_replay() && !awaits_note;
-        if !waits || is_whole || began.elapsed() >= patience {
+        // The follower copies that note a moment after the end.
+        let awaits_note =
+            has_ended && identity.kafka.is_some() && backup.files().publication().await?.is_none();
+        let patience = match (has_ended, is_strict) {
+            (true, true) => CHECKPOINT_PATIENCE,
+            (false, true) => END_PATIENCE,
+            (_, false) if awaits_note && backup.fence().is_none() => END_PATIENCE,
+            (_, false) => Duration::ZERO,
+        };
+        let is_whole = has_ended && !restore.replays_a_switch() && !awaits_note;
+        if is_whole || began.elapsed() >= patience {
+            ensure!(
+                !(awaits_note && is_strict),
+                "the backup does not say which records Kafka held at its ledger's end, so the new \
+                 ledger would publish the last ones again. Nothing was fenced. Repeat `snapshot export \
+                 --final` and this command while `backup follow` runs. If that ledger is out of \
+                 reach, pass --accept-data-loss"
+            );
             return Ok(has_ended);
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -35,7 +35,7 @@ use std::sync::Arc;
 use futures::future::LocalBoxFuture;
 
 pub use self::reconfiguration::Deployment;
-pub use self::stored_sql::{own_sql, sql_of_origin};
+pub use self::stored_sql::{own_sql, sql_of_origin, sql_to_continue};
 use crate::Application;
 
 /// The engine's commands. Flatten this into a `clap` parser to offer them beside your own.

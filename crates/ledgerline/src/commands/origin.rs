@@ -112,6 +112,13 @@ pub(super) async fn refresh_old_store(
         {
             tracing::warn!("taking the old ledger's last checkpoint as it is: {error:#}");
         }
+        if can_update
+            && !provenance.is_tables_only
+            && let Ok(config) = Config::load(Path::new(named))
+            && !old.current_identity().await?.configuration.has_ended
+        {
+            snapshot::note_published(application, &config, &old).await;
+        }
     } else if provenance.is_tables_only
         && snapshot::has_run(&old).await?
         && !old.is_final(epoch.unwrap_or(old.newest_manifest().await?.epoch())).await?

@@ -85,7 +85,7 @@ impl Snapshot {
             let tuning = config.map(|config| config.tuning).unwrap_or_default();
             // If the moment is a checkpoint, the export is the first to read its rows.
             let snapshot = loop {
-                restore.replay(&tuning, None).await?;
+                restore.replay(&tuning).await?;
                 let store = restore.store().clone();
                 match snapshot::write(application.clone(), (store, None), out, selection.clone())
                     .await

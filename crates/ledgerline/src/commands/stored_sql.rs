@@ -5,18 +5,24 @@
 //! the text.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use clap::ArgMatches;
+use anyhow::Result;
+use clap::{ArgMatches, FromArgMatches};
 use ledgerline_backup::Backup;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::SqlFile;
+use ledgerline_runtime::backup::Restore;
+use ledgerline_runtime::creation::{StartingPoint, open_store};
 use ledgerline_tables::Snapshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::backup::location;
 use super::local;
+use super::origin::FromStores;
+use crate::Application;
 
 /// A node must soon answer its probes, even while its store is down.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -51,12 +57,44 @@ pub async fn sql_of_origin(matches: &ArgMatches) -> Option<SqlFile> {
     SqlFile::named(&export.application, export.sql.as_ref())
 }
 
+/// If the command creates a ledger that continues one in SQL, the version that it will run: that of the
+/// very moment which is restored. Unlike the looks above, it waits for the answer.
+pub async fn sql_to_continue(
+    matches: &ArgMatches,
+    compile: impl Fn(&SqlFile) -> Result<Arc<Application>>,
+) -> Result<Option<SqlFile>> {
+    let command = innermost(matches);
+    if !matches!(command.try_get_one("tables_only"), Ok(Some(false))) {
+        return Ok(None);
+    }
+    let (stores, usual) = (FromStores::from_arg_matches(command)?, configured_store(matches));
+    Ok(match stores.or_folder(argument(matches, "from").map(Path::new), usual.as_ref())? {
+        StartingPoint::Nothing => None,
+        StartingPoint::Folder(folder) => Snapshot::of_folder(&folder)?
+            .and_then(|export| SqlFile::named(&export.application, export.sql.as_ref())),
+        StartingPoint::Store(named, epoch) => {
+            let store = open_store(&named, &usual.unwrap_or_default())?.for_a_long_command();
+            let manifest = match epoch {
+                Some(epoch) => store.manifest(epoch).await?,
+                None => store.newest_manifest().await?,
+            };
+            store.identity_in(manifest.configuration).await?.sql()
+        }
+        StartingPoint::Backup(location, moment) => {
+            let backup = Backup::open(&location).await?;
+            let Some(first) = backup.sql() else { return Ok(None) };
+            Restore::find(&compile(&first)?, backup, moment).await?.identity().await?.sql()
+        }
+    })
+}
+
+fn innermost(matches: &ArgMatches) -> &ArgMatches {
+    matches.subcommand().map_or(matches, |(_, inner)| innermost(inner))
+}
+
 /// An argument of the innermost command.
 fn argument<'m>(matches: &'m ArgMatches, id: &str) -> Option<&'m str> {
-    match matches.subcommand() {
-        Some((_, inner)) => argument(inner, id),
-        None => matches.try_get_raw(id).ok()??.next()?.to_str(),
-    }
+    innermost(matches).try_get_raw(id).ok()??.next()?.to_str()
 }
 
 fn configured_store(matches: &ArgMatches) -> Option<CheckpointsConfig> {

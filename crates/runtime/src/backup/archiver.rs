@@ -38,6 +38,8 @@ struct Holds {
     handovers: bool,
     /// The last reports of the backups for which nothing more is archived.
     given_up: Vec<Report>,
+    /// Whether the archive had no room for the last trim.
+    is_full: bool,
 }
 
 impl Archiver {
@@ -45,7 +47,8 @@ impl Archiver {
     pub fn start(self) -> Retire {
         let (wanted, mut wishes) = watch::channel(None::<Checkpoint>);
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let mut holds = Holds { pieces: true, handovers: true, given_up: Vec::new() };
+            let mut holds =
+                Holds { pieces: true, handovers: true, given_up: Vec::new(), is_full: false };
             while wishes.changed().await.is_ok() {
                 let Some(oldest_kept) = wishes.borrow_and_update().clone() else { continue };
                 let tries = async {
@@ -106,9 +109,16 @@ impl Archiver {
         if awaited.iter().any(is_due) && !planted!("the-log-is-trimmed-unarchived") {
             holds.pieces = true;
             let log = source::open(&self.config, self.ledger, &self.store).await?;
-            let lanes = self.layout.lanes;
-            let add = |&(lane, end)| archive::add((&*log, files), &awaited, (lane, lanes), end);
-            try_join_all(Vec::from_iter(ends.iter().map(add))).await?;
+            let room = &archive::Room::left(files, &awaited).await?;
+            let add = |&(lane, end)| archive::add((&*log, files), (&awaited, room), lane, end);
+            let is_full =
+                try_join_all(Vec::from_iter(ends.iter().map(add))).await?.contains(&false);
+            if is_full && !holds.is_full {
+                tracing::warn!(
+                    "a backup gets a gap, as the archive is full; start `backup follow`"
+                );
+            }
+            holds.is_full = is_full;
         }
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! A ledger's side of its [backups](ledgerline_backup): feeding one, watching them, and restoring.
 
 pub(crate) mod archiver;
+mod beginning;
+mod copying;
 mod fence_watch;
 mod lease;
 pub(crate) mod log;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_backup::{Backup, Heir, Report};
-use ledgerline_checkpoints::{CheckpointStore, Contents, Evidence, Hold, KnownIndexes, Manifest};
+use ledgerline_checkpoints::topics::Holes;
+use ledgerline_checkpoints::{
+    CheckpointStore, Contents, Evidence, Hold, KnownIndexes, Manifest, Publication,
+};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{CheckpointsConfig, LedgerSettings, Tuning};
 use ledgerline_protocol::{Claim, Epoch};
@@ -13,7 +16,7 @@ use ledgerline_tables::checkpoint_to_copy;
 use tokio::task::spawn_blocking;
 
 use super::Restore;
-use super::restore::copy;
+use super::copying::{Leniency, copy_with_linked};
 
 /// The checkpoint that a new ledger continues.
 pub enum Predecessor {
@@ -53,17 +56,14 @@ impl StoredCheckpoint {
         Ok(StoredCheckpoint { application, location, store, manifest, is_final, contents, _hold })
     }
 
-    /// Refuses if the store has lost records of native topics. A listing alone would hide that.
-    pub(super) async fn check_segments(&self) -> Result<()> {
-        let listed = self.store.segments_of(self.manifest.segment_epochs()).await?;
-        match self.store.check_segments(&self.manifest, &listed).await {
-            Err(error) if error.is_damage() => Err(error).context(
-                "the old store lacks records of its topics, and consumers would stop at them. No \
-                 ledger was created. Put the file back, take over from a backup, or pass \
-                 --accept-missing-results",
-            ),
-            checked => Ok(checked?),
-        }
+    /// Copies its files to the `target`, and returns the holes among them.
+    async fn copy_to(&self, target: &CheckpointStore, accepts_holes: bool) -> Result<Holes> {
+        let (store, manifest) = (&self.store, &self.manifest);
+        let mut files = self.contents.files(&store.files())?;
+        files.extend(store.segments_of(manifest.segment_epochs()).await?);
+        let linked = async { Ok(store.linked_segments(manifest, &mut Default::default()).await?) };
+        let leniency = Leniency::as_last_resort(accepts_holes);
+        copy_with_linked(&files, linked, (store, target), leniency).await
     }
 
     /// Its ledger's backups. A takeover from one sees nothing of this store, so each must name the heir.
@@ -121,13 +121,23 @@ impl Predecessor {
     }
 
     /// Makes the checkpoint if need be, and copies to the `target` those files that are known already.
-    pub async fn reach(&mut self, tuning: &Tuning, target: &CheckpointStore) -> Result<()> {
-        match self {
-            Predecessor::Backup(restore) => restore.replay(tuning, Some(target)).await,
-            Predecessor::Store(stored) => {
-                copy(stored.contents.files(&stored.store.files())?, &stored.store, target).await
+    /// It records there the segments that are lost, and refuses them unless it `accepts_holes`.
+    pub async fn reach(
+        &mut self,
+        tuning: &Tuning,
+        target: &CheckpointStore,
+        accepts_holes: bool,
+    ) -> Result<()> {
+        let holes = match self {
+            Predecessor::Backup(restore) => {
+                restore.replay_into(tuning, target, accepts_holes).await
             }
+            Predecessor::Store(stored) => stored.copy_to(target, accepts_holes).await,
+        }?;
+        for path in &holes {
+            tracing::warn!("the new ledger lacks {path}; move consumers past its records");
         }
+        Ok(target.note_holes(&holes).await?)
     }
 
     /// The checkpoint, once it is [reached](Self::reach).
@@ -179,16 +189,15 @@ impl Predecessor {
         Ok(matches!(self, Predecessor::Store(_)) || self.is_original_gone().await?)
     }
 
-    /// Whether the ledger ended there, and an outside Kafka then held all its results and outputs.
-    pub(super) async fn was_all_published(&self) -> Result<bool> {
-        match self {
-            Predecessor::Backup(restore) => {
-                restore.backup.was_all_published_at(restore.epoch()).await
-            }
-            Predecessor::Store(stored) => {
-                Ok(stored.store.all_published().await? == Some(stored.manifest.epoch()))
-            }
-        }
+    /// What an outside Kafka was seen to hold, if anybody has looked.
+    pub(super) async fn publication(&self) -> Result<Option<Publication>> {
+        let (files, epoch) = match self {
+            Predecessor::Backup(restore) => (restore.backup.files().clone(), restore.epoch()),
+            Predecessor::Store(stored) => (stored.store.files(), stored.manifest.epoch()),
+        };
+        // Followers of earlier releases have copied empty epochs beyond a ledger's end.
+        let noted = files.publication().await?.filter(|(noted, _)| *noted <= epoch);
+        Ok(noted.map(|(_, publication)| publication))
     }
 
     /// The settings that the ledger owned, if they are known.

@@ -4,14 +4,13 @@
 //! layout and the version of their epochs, and run in this process. Their checkpoint store is a
 //! temporary folder, through which the backup's files show. They write to nothing else.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::Application;
-use ledgerline_backup::{Backup, Damage, FILES_AT_ONCE, Moment, Point, Route, of_backup, shown};
+use ledgerline_backup::{Backup, Damage, Moment, Point, Route, of_backup, shown};
+use ledgerline_checkpoints::topics::Holes;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, DataFile, Manifest};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, Tuning};
@@ -21,6 +20,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::BackedUp;
+use super::copying::{Leniency, LostSegment, copy_with_linked};
 use crate::log::cluster::Replay;
 use crate::replay::{lock, move_here, run_replicas, temporary_folder, until_saved};
 
@@ -76,9 +76,9 @@ impl Restore {
         self.route.epoch
     }
 
-    /// Whether any epoch must be replayed to get there.
-    pub fn needs_replay(&self) -> bool {
-        self.route.needs_replay()
+    /// Whether its nearest checkpoint is of an earlier configuration than the moment.
+    pub fn replays_a_switch(&self) -> bool {
+        self.scratch.manifest.configuration != self.route.configuration
     }
 
     /// The moment and the backup, for people.
@@ -97,25 +97,65 @@ impl Restore {
         &self.scratch.store
     }
 
-    /// Replays the order log up to the moment, and checks each receipt. Meanwhile it copies to the
-    /// `target` of a new ledger, if there is one, those files that are known already.
-    pub async fn replay(
-        &mut self,
-        tuning: &Tuning,
-        target: Option<&CheckpointStore>,
-    ) -> Result<()> {
-        loop {
-            let early = async {
-                let Some(target) = target else { return Ok(()) };
-                let Scratch { store, manifest, files, .. } = &self.scratch;
-                let checked = self.backup.check_segments(manifest, files);
-                tokio::try_join!(copy(files.clone(), store, target), checked).map(drop)
-            };
-            // The replicas must end in order, so the first failure does not cut the other short.
-            let (replayed, copied) = tokio::join!(self.replay_from_point(tuning), early);
-            let Err(error) = copied.and(replayed) else { return Ok(()) };
+    /// Replays the order log up to the moment, and checks each receipt.
+    pub async fn replay(&mut self, tuning: &Tuning) -> Result<()> {
+        while let Err(error) = self.replay_from_point(tuning).await {
             self.fall_back(error).await?;
         }
+        Ok(())
+    }
+
+    /// As [`Self::replay`]. Meanwhile it copies to the `target` of a new ledger those files that are known
+    /// already, and returns the holes among them.
+    pub(super) async fn replay_into(
+        &mut self,
+        tuning: &Tuning,
+        target: &CheckpointStore,
+        accepts_holes: bool,
+    ) -> Result<Holes> {
+        let (nearest, first_step) = (self.route.clone(), self.step);
+        let leniency = Leniency { accepts_holes, lost_up_to: nearest.oldest_point() };
+        match self.replay_and_copy(tuning, target, leniency).await {
+            Err(error) if self.step != first_step => {
+                // No earlier checkpoint was of use, so a segment that the nearest one lacks is lost.
+                (self.route, self.step) = (nearest, first_step);
+                let place = (&mut self.route, &mut self.step);
+                self.scratch = Scratch::nearest(&self.application, &self.backup, place).await?;
+                tracing::warn!("no earlier checkpoint can be restored: {error:#}");
+                self.replay_and_copy_once(tuning, target, Leniency::as_last_resort(accepts_holes))
+                    .await
+                    .map_err(|last| if last.is::<LostSegment>() { last } else { error })
+            }
+            reached => reached,
+        }
+    }
+
+    async fn replay_and_copy(
+        &mut self,
+        tuning: &Tuning,
+        target: &CheckpointStore,
+        leniency: Leniency,
+    ) -> Result<Holes> {
+        loop {
+            match self.replay_and_copy_once(tuning, target, leniency).await {
+                Ok(holes) => return Ok(holes),
+                Err(error) => self.fall_back(error).await?,
+            }
+        }
+    }
+
+    async fn replay_and_copy_once(
+        &self,
+        tuning: &Tuning,
+        target: &CheckpointStore,
+        leniency: Leniency,
+    ) -> Result<Holes> {
+        let Scratch { store, manifest, files, .. } = &self.scratch;
+        let linked = self.backup.linked_segments(manifest);
+        let copied = copy_with_linked(files, linked, (store, target), leniency);
+        // The replicas must end in order, so the first failure does not cut the other short.
+        let (replayed, holes) = tokio::join!(self.replay_from_point(tuning), copied);
+        holes.and_then(|holes| replayed.map(|()| holes))
     }
 
     /// Takes an error in reading the [store](Self::store). If that is a damaged file, the next
@@ -228,24 +268,4 @@ fn explain(error: anyhow::Error, epochs: &BackedUp) -> anyhow::Error {
         how.replace("this same build", "the ledger"),
         builds.join(" and build ")
     )
-}
-
-/// Copies those of `files` that `target` lacks, and checks each on its way.
-pub(super) async fn copy(
-    mut files: Vec<DataFile>,
-    source: &CheckpointStore,
-    target: &CheckpointStore,
-) -> Result<()> {
-    let (from, to) = (&source.files(), &target.files());
-    let (data, topics) = tokio::try_join!(to.list("data"), to.list("topics"))?;
-    let held = HashSet::<String>::from_iter(data.into_iter().chain(topics).map(|it| it.path));
-    files.retain(|file| !held.contains(&file.path));
-    let copies = stream::iter(files).map(|file| async move {
-        let bytes = file.read(from).await?;
-        if let Some(spare) = file.spare() {
-            to.upload(&spare, bytes.clone()).await?;
-        }
-        to.upload(&file.path, bytes).await
-    });
-    Ok(copies.buffer_unordered(2 * FILES_AT_ONCE).try_collect().await?)
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_backup::{Backup, Moment};
-use ledgerline_checkpoints::{CheckpointStore, KnownIndexes, Manifest};
+use ledgerline_checkpoints::{CheckpointStore, KnownIndexes, Manifest, Publication};
 use ledgerline_config::identity::{Ancestry, Identity, KafkaIdentity};
 use ledgerline_config::{CheckpointsConfig, Config, LedgerSettings};
 use ledgerline_protocol::{
@@ -15,7 +15,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_registry::{Derivation, derive_layout, schema_sections, withdrawals};
 
-use super::restore::copy;
+use super::beginning::Beginning;
+use super::copying::{Leniency, copy};
 use super::{Positions, Predecessor};
 
 /// That of every restored ledger's first epochs.
@@ -71,9 +72,6 @@ impl Predecessor {
     /// Once it is [reached](Self::reach), refuses to replace the original by a ledger of `config` that
     /// would lack records which consumers may still be waiting for.
     pub async fn check_leaves_nothing_unread(&self, config: &Config) -> Result<()> {
-        if let (Predecessor::Store(stored), None) = (self, &config.kafka) {
-            stored.check_segments().await?;
-        }
         let Some(loss) = self.records_left_behind(config).await? else { return Ok(()) };
         let lanes = self.manifest().await?.checkpoint.lanes;
         // Whoever has posted an event has had its result, but nobody has had a timer's.
@@ -102,7 +100,7 @@ impl Predecessor {
                 "the records of native topics are not copied to an outside Kafka, so consumers will not \
                  find their unread results and outputs there"
             }
-            (Some(_), None) if !self.was_all_published().await? => {
+            (Some(_), None) if self.publication().await? != Some(Publication::All) => {
                 "results and outputs that were still unpublished are not copied to native topics"
             }
             _ => return Ok(None),
@@ -113,18 +111,20 @@ impl Predecessor {
 
     /// Once it is [reached](Self::reach), creates the ledger that `config` describes in the `target`, which the
     /// caller has claimed. One with an outside Kafka needs its topics, and where to begin its sources.
+    /// It returns a caution for the operator, if consumers may get records again.
     pub async fn create_ledger(
         &self,
         (config, target): (&Config, &CheckpointStore),
         ledger: u64,
         kafka: Option<(KafkaIdentity, Vec<(Partition, Position)>)>,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let (store, old, layout) =
             (self.store(), self.identity().await?, self.layout(config).await?);
         let (topics, starts) = kafka.unzip();
-        // Consumers finish the old topics before a ledger starts over from its store.
-        let is_read = matches!(self, Predecessor::Store(_)) && self.was_all_published().await?;
-        let republishes = old.kafka.is_some() && topics.is_some() && !is_read;
+        // The records of native topics never move to Kafka.
+        let known =
+            if old.kafka.is_some() { self.publication().await? } else { Some(Publication::All) };
+        let republishes = topics.is_some() && known != Some(Publication::All);
         let manifest = self.manifest().await?;
         let epoch = manifest.epoch();
         let version = old.version_in(self.application())?;
@@ -136,17 +136,15 @@ impl Predecessor {
         let (mut contents, _hold) =
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;
 
+        let kept = contents.oldest_results(&store.files())?;
         let manifest = &mut contents.manifest;
+        let beginning = Beginning::of(&manifest.checkpoint, known.as_ref(), &kept);
+        let caution = topics.as_ref().and_then(|_| beginning.caution(&layout, version));
         let past = store.histories().await?.up_to(&manifest.checkpoint);
         start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
         (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
         if let Some(starts) = starts {
-            let mut oldest =
-                if republishes { store.oldest_results().await? } else { BTreeMap::new() };
-            if self.was_all_published().await? {
-                oldest.retain(|partition, _| partition.output_id().is_none());
-            }
-            move_to_kafka(manifest, starts, &oldest)?;
+            move_to_kafka(manifest, starts, &beginning)?;
         } else if old.kafka.is_some() {
             // A native topic goes on at its count of results, which Kafka's offsets may be ahead of.
             for source in manifest.checkpoint.lanes.iter_mut().flat_map(|lane| &mut lane.sources) {
@@ -162,7 +160,9 @@ impl Predecessor {
 
         let mut files = contents.files(&store.files())?;
         files.extend(store.segments_of(contents.manifest.segment_epochs()).await?);
-        copy(files, store, target).await?;
+        let holes = target.holes().await?;
+        files.retain(|file| !holes.contains(&file.path));
+        copy(files, (store, target), Leniency::as_last_resort(false)).await?;
 
         if self.settings().await?.is_none() {
             tracing::warn!(
@@ -190,7 +190,8 @@ impl Predecessor {
             self.appoint_heir(target).await?;
         }
         let is_last = old.configuration.has_ended || store.is_final(epoch).await?;
-        Ok(target.create_restored_ledger(&identity, contents, past, is_last).await?)
+        target.create_restored_ledger(&identity, contents, past, is_last).await?;
+        Ok(caution)
     }
 }
 
@@ -205,11 +206,11 @@ fn start_afresh(checkpoint: &mut Checkpoint, (before, layout): (&Layout, &Layout
     }
 }
 
-/// Has new topics take each partition's results from the `oldest` that is kept, or else the next.
+/// Has new topics take each partition's results from its `beginning` on.
 fn move_to_kafka(
     Manifest { checkpoint, layout, topics, .. }: &mut Manifest,
     starts: Vec<(Partition, Position)>,
-    oldest: &BTreeMap<Partition, u64>,
+    beginning: &Beginning,
 ) -> Result<()> {
     topics.clear();
     let there = BTreeSet::from_iter(starts.iter().map(|(partition, _)| *partition));
@@ -227,7 +228,7 @@ fn move_to_kafka(
     }
     let mut origins = BTreeMap::<_, Vec<_>>::new();
     for (partition, count) in checkpoint.lanes.iter().flat_map(LaneState::result_counts) {
-        let first = oldest.get(&partition).map_or(count, |&oldest| oldest.min(count));
+        let first = beginning.first_of(partition).unwrap_or(count);
         let mark = Mark { count: first, ..Mark::default() };
         origins.entry(StreamTopic::for_results_of(partition)).or_default().push((partition, mark));
     }

@@ -36,7 +36,7 @@ impl<'a> Succession<'a> {
         let layout = predecessor.layout(new.config).await?;
         predecessor.claim(new.store).await?;
         let mut topics = OutsideTopics::check(new, version, &layout).await?;
-        predecessor.reach(&new.config.tuning, new.store).await?;
+        predecessor.reach(&new.config.tuning, new.store, accepts_missing_results).await?;
         if !accepts_missing_results {
             predecessor.check_leaves_nothing_unread(new.config).await?;
         }
@@ -54,12 +54,13 @@ impl<'a> Succession<'a> {
         if let Some(topics) = topics {
             created = Some(topics.create(predecessor.leaves_its_sources().await?).await?);
         }
-        predecessor.create_ledger((new.config, new.store), new.id, created).await?;
+        let repeats = predecessor.create_ledger((new.config, new.store), new.id, created).await?;
+        let repeats = repeats.map(|caution| format!("\n{caution}")).unwrap_or_default();
         let positions = Positions::load(new.store).await?;
         let caution = match predecessor.takes_over() {
             true => "",
             false => "\nIt is a copy, so nothing keeps its original from answering too.",
         };
-        Ok(format!("Restored {}.\n{positions}{caution}", predecessor.describe()))
+        Ok(format!("Restored {}.\n{positions}{caution}{repeats}", predecessor.describe()))
     }
 }

@@ -151,3 +151,58 @@ fn a_ledger_that_takes_over_its_originals_sources_trims_them() {
     assert!(old.created_sources.contains("transfers"));
     assert_eq!(kafka_of("new.toml").created_sources, old.created_sources);
 }
+
+const REPEATS: &str = "Consumers may get these again";
+
+fn kafka_brokers(site: &Site, ledger: &str) -> String {
+    site.config(ledger).kafka.unwrap().brokers.join(",")
+}
+
+/// Starts a successor on a Kafka of its own, and returns what `init` said and the id of its first result.
+fn first_result_of_successor(site: &Site, name: &str, flags: &str) -> (String, String) {
+    let said = site.up(name, &format!("{ON_KAFKA} {flags}"));
+    let brokers = kafka_brokers(site, name);
+    produce(&producer(&brokers), 3..4);
+    let first = json(&consume(&brokers, RESULTS, 1)[0].1);
+    site.destroy(name);
+    (said, first["id"].as_str().unwrap().into())
+}
+
+#[test]
+fn a_successor_skips_the_results_that_kafka_was_seen_to_hold_and_names_any_that_it_repeats() {
+    let site = Site::new();
+    site.up("old", &format!("{ON_KAFKA} --from tables"));
+    produce(&producer(&kafka_brokers(&site, "old")), 0..3);
+    consume(&kafka_brokers(&site, "old"), RESULTS, 3);
+    Traffic::new().checkpoint(&site.url("old"));
+
+    let unseen = "--from-store old/checkpoints --accept-missing-events";
+    let (said, first) = first_result_of_successor(&site, "blind", unseen);
+    assert!(first == "t-0" && said.contains("transfers.results: 3 records"), "{first}: {said}");
+
+    site.succeeds(&END.replace("--final", "--accept-missing-events"));
+    let (said, first) =
+        first_result_of_successor(&site, "new", "--from export --accept-missing-events");
+    assert!(first == "t-3" && !said.contains(REPEATS), "{first}: {said}");
+}
+
+#[test]
+fn a_planned_move_waits_until_the_backup_knows_what_was_published_and_repeats_no_result() {
+    let site = Site::new();
+    site.up("old", &format!("{ON_KAFKA} --from tables"));
+    let follower = site.follow("old", "backup");
+    produce(&producer(&kafka_brokers(&site, "old")), 0..3);
+    consume(&kafka_brokers(&site, "old"), RESULTS, 3);
+    site.succeeds(END);
+    eventually("the follower knows", || {
+        site.path("backup/all-published.json").exists().then_some(())
+    });
+    follower.stop();
+    site.delete_both("backup", "all-published.json");
+    site.refuses("backup fence --from backup", "would publish the last ones again");
+
+    let _follower = site.follow("old", "backup");
+    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    let (said, first) = first_result_of_successor(&site, "new", "--from-backup backup");
+    assert!(first == "t-3" && !said.contains(REPEATS), "{first}: {said}");
+}

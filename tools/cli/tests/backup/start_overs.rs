@@ -88,6 +88,40 @@ fn a_store_that_has_lost_a_segment_gets_no_successor_unless_that_is_accepted() {
 }
 
 #[test]
+fn a_hole_that_was_accepted_once_keeps_no_later_ledger_from_taking_over() {
+    let traffic = Traffic::new();
+    let site = site_that_has_ended(&traffic);
+    let lost = files_in(&site.path("old/checkpoints/topics/records")).pop().unwrap();
+    fs::write(&lost, "garbled").unwrap();
+    site.refuses_to_serve("second", "--from export", "--accept-missing-results");
+    let second = site.serve("second", "--from export --accept-missing-results");
+    drop((site.follow("second", "backup"), second));
+
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+    site.succeeds(FENCE);
+    let _third = site.serve("third", "--from-backup backup");
+    assert_holds(&site.read("third.log"), lost.file_name().unwrap().to_str().unwrap());
+    traffic.retry_all(&site.url("third"), traffic.last_epoch());
+}
+
+#[test]
+fn a_backup_that_began_after_a_segment_was_damaged_restores_once_that_is_accepted() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let old = site.serve("old", "--from tables");
+    traffic.send(&site.url("old"), 3);
+    traffic.checkpoint(&site.url("old"));
+    old.stop();
+    let lost = files_in(&site.path("old/checkpoints/topics/records")).remove(0);
+    fs::write(&lost, "garbled").unwrap();
+    drop((site.serve("old", ""), site.follow("old", "backup")));
+    site.succeeds(FENCE);
+
+    site.refuses_to_serve("new", "--from-backup backup", "--accept-missing-results");
+    let _new = site.serve("new", "--from-backup backup --accept-missing-results");
+    traffic.retry_all(&site.url("new"), traffic.last_epoch());
+}
+
+#[test]
 fn a_succession_that_is_killed_at_any_point_can_be_repeated() {
     let traffic = Traffic::new();
     let site = site_that_has_ended(&traffic);

@@ -153,8 +153,19 @@ fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
         "serve shop.sql --dir old --listen 127.0.0.1:0 --from-store {CONFIG} {only}"
     ));
     assert!(refusal.as_ref().is_err_and(|said| said.contains("of version 3")), "{refusal:?}");
+    let origins = ["--from-backup backup", &format!("--from-store {CONFIG}"), "--from export"];
+    for origin in origins {
+        let refusal = site.run(&format!(
+            "serve shop.sql --dir outdated --listen 127.0.0.1:0 {origin} --accept-missing-events"
+        ));
+        assert!(refusal.as_ref().is_err_and(|said| said.contains("differs from")), "{refusal:?}");
+    }
+    let past = serve(&site, 1, "shop.sql --dir past --from-backup backup --epoch 0");
+    assert_eq!(pay(&past.1, 0), 1);
+    drop(past);
     for words in [
         "third.sql --dir ledger",
+        "third.sql --dir named --from-backup backup --accept-missing-events",
         "--dir restored --from-backup backup --accept-missing-events",
         &format!("--dir loaded --from export {only}"),
         &format!("--dir copied --from-store {CONFIG} {only}"),

@@ -66,6 +66,8 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
+- [finding-the-first-outcome](finding-the-first-outcome.md): retries that no longer parse, or differ in nested members that are ignored.
+- [stopping-ledger-time](stopping-ledger-time.md): how the time by which rows expire notices an outage, also in an idle ledger.
 - [reused-ids](reused-ids.md): an id that came again with other values answered `applied`; comparing values so that no honest retry fails.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
 - [one-rule-for-clocks](one-rule-for-clocks.md): a node counts on by its uptime, an operator confirms corrections, and what a reboot hides.

@@ -27,7 +27,7 @@ simulator found that. An object's only member now always counts by its name.
 different events pass for the same once in two billion, and for alike once in 16 million.
 
 **What is left.** Members that are ignored deeper down, or by an enum or a custom codec that packs its input as it is, count as
-values. Serde does not name those.
+values. Serde does not name those. [A later change](finding-the-first-outcome.md) asks the type itself.
 
-**Tests.** `crates/api/tests/once.rs`, from `an_id_is_rejected_as_reused_only_if_a_value_that_the_stream_reads_differs` on. Seven were seen
+**Tests.** `crates/api/tests/once`, from `an_id_is_rejected_as_reused_only_if_a_value_that_the_stream_reads_differs` on. Seven were seen
 to fail, and the two that pin what must not change passed before too.

@@ -449,6 +449,17 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Small posts held a large one to their own rate](small-posts-throttle-large-ones.md)
 - [A start that failed could skip forgetting a rejected event's rows](failed-start-passes-the-fence.md)
 - [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
+- [An outage used up an id's window, so a retry paid twice](outage-uses-up-a-window.md)
+- [The retry of an applied event was `malformed` in stricter code](retry-meets-stricter-code.md)
+- [A nested member that nothing reads made a retry `id_reused`](ignored-member-makes-a-retry-reused.md)
+- [An applied payment was not found by its own id](upper-case-id-is-unknown.md)
+- [SQL rejected valid Avro and Protobuf events](sql-reads-avro-its-own-way.md)
+- [A `float` of 19.99 arrived as 19.989999771118164](float-gains-digits.md)
+- [A starting row's NULL skipped its domain](starting-null-skips-its-domain.md)
+- [`ORDER BY n` beside `n::text` picked another row than PostgreSQL](order-by-names-a-cast.md)
+- [A file that `check` accepted overflowed a node's stack](defaults-overflow-the-stack.md)
+- [After a column was added, two kinds of export did not load](added-columns-break-exports.md)
+- [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)

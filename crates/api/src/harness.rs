@@ -233,7 +233,9 @@ impl Harness {
     pub fn outcome(&self, stream: &str, id: &str) -> Option<Value> {
         let schema = &self.application.streams()[usize::from(self.stream_named(stream).0)];
         let Some(outcomes) = schema.outcomes() else { panic!("stream {stream} keeps no outcomes") };
-        let json = outcomes.to_json(id, self.rows.get(&outcomes.key(id)?)?);
+        let find = |(id, key): (String, Vec<u8>)| Some((id, self.rows.get(&key)?));
+        let (id, row) = outcomes.keys_for(id).into_iter().find_map(find)?;
+        let json = outcomes.to_json(&id, row);
         Some(json.and_then(|it| serde_json::from_str(&it).ok()).expect("an outcome is JSON"))
     }
 
@@ -268,7 +270,9 @@ impl Harness {
             }
             effects.outcome()
         });
-        let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
+        let id = declaration.id().map(str::as_bytes).or(outcome.id());
+        let id = id.map(|id| String::from_utf8_lossy(id).into_owned());
+        let packed = declaration.packed().to_vec();
         let outcome = outcome.read().expect("it was just written");
         Run {
             id,

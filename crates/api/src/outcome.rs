@@ -1,7 +1,7 @@
 //! What an event came to, and the frame in which that travels to its sequencer.
 //!
 //! ```text
-//! flags | if rejected: u16 length, reason | if it emitted: u32 length, records | body
+//! flags | if it has an id: u16 length, id | if rejected: u16 length, reason | if it emitted: u32 length, records | body
 //! ```
 //!
 //! Rows may hold frames, so a later release only adds flags. Lengths are little-endian.
@@ -26,6 +26,7 @@ pub(crate) const RESERVED_WITH_REPEATS: Reserved =
 const IS_REJECTED: u8 = 1;
 const IS_REPEAT: u8 = 2;
 const HAS_EMITTED: u8 = 4;
+const HAS_ID: u8 = 8;
 
 /// Whether an event took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,9 @@ impl<'a> OutcomeFrame<'a> {
     pub fn read(self) -> Option<Outcome<'a>> {
         let (&flags, mut body) = self.0.split_first()?;
         let (mut status, mut emitted) = (Status::Applied, &[][..]);
+        if flags & HAS_ID != 0 {
+            body = &body[size_of::<u16>() + self.id()?.len()..];
+        }
         if flags & IS_REJECTED != 0 {
             let (length, rest) = body.split_first_chunk()?;
             let reason;
@@ -73,8 +77,23 @@ impl<'a> OutcomeFrame<'a> {
             (emitted, body) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         }
         let outcome = Outcome { status, is_repeat: flags & IS_REPEAT != 0, body, emitted };
-        (flags & !(IS_REJECTED | IS_REPEAT | HAS_EMITTED) == 0).then_some(outcome)
+        (flags & !(IS_REJECTED | IS_REPEAT | HAS_EMITTED | HAS_ID) == 0).then_some(outcome)
     }
+
+    /// The result's id, if the event could not be parsed, and has turned out to be that id's retry.
+    #[inline]
+    pub fn id(self) -> Option<&'a [u8]> {
+        let (_, rest) = self.0.split_first().filter(|(flags, _)| *flags & HAS_ID != 0)?;
+        let (length, rest) = rest.split_first_chunk()?;
+        rest.get(..u16::from_le_bytes(*length).into())
+    }
+}
+
+/// Gives a frame its [id](OutcomeFrame::id).
+pub(crate) fn add_id(id: &str, frame: &mut Vec<u8>) {
+    let length = u16::try_from(id.len()).expect("an id fits a key");
+    frame[0] |= HAS_ID;
+    frame.splice(1..1, length.to_le_bytes().into_iter().chain(id.bytes()));
 }
 
 impl<'a> Outcome<'a> {
@@ -264,6 +283,21 @@ pub(crate) fn write_refused(reason: &str, detail: Option<&str>, frame: &mut Vec<
         frame.extend_from_slice(br#""detail":"#);
         append_text(shortened(detail), frame);
     }
+}
+
+/// Adds a clause to the detail of a frame that [`write_rejected`] has made. It is never cut off.
+#[cold]
+pub(crate) fn extend_detail(clause: &str, frame: &mut Vec<u8>) {
+    let has_detail = OutcomeFrame(frame).read().is_some_and(|outcome| !outcome.body.is_empty());
+    if !has_detail {
+        frame.extend_from_slice(br#""detail":"#);
+        return append_text(clause, frame);
+    }
+    frame.pop();
+    frame.extend_from_slice(b"; ");
+    let opening_quote = frame.len();
+    append_text(clause, frame);
+    frame.remove(opening_quote);
 }
 
 fn shortened(text: &str) -> &str {

@@ -26,6 +26,12 @@ thread_local! {
 }
 
 impl Rules {
+    /// Those of the event that this thread is reading or running.
+    #[inline]
+    pub fn current() -> Rules {
+        CURRENT.get()
+    }
+
     /// Whether this thread is replaying an event of the first rules.
     #[inline]
     pub(crate) fn are_first() -> bool {

@@ -1,8 +1,6 @@
 //! What an event sees of its record's key, time and headers.
 
-use ledgerline_api::erased::{
-    Declaration, EventPayload, Metadata, StreamId, read_headers, write_headers,
-};
+use ledgerline_api::erased::{Metadata, StreamId, read_headers, write_headers};
 use ledgerline_api::{
     Application, Event, Harness, Keys, Rejection, SourceRecord, Table, Transaction,
 };
@@ -88,16 +86,8 @@ fn an_id_is_reused_if_it_comes_with_another_key_that_the_event_reads() {
 
 #[test]
 fn metadata_that_was_too_large_to_keep_rejects_only_the_events_that_look_at_it() {
-    let (cut, mut declaration) =
-        (Metadata { is_cut: true, ..Metadata::NONE }, Declaration::default());
-    let mut declare = |event| {
-        application().declare_record(
-            StreamId(0),
-            (cut, EventPayload::Value(event)),
-            &mut declaration,
-        );
-        declaration.rejection().map(|frame| frame.read().unwrap().members())
-    };
+    let cut = Metadata { is_cut: true, ..Metadata::NONE };
+    let declare = |event| application().fault_in_declaring(StreamId(0), (Some(cut), event));
     assert!(declare(br#"{"id":"a"}"#).unwrap().contains("too_large"));
     assert_eq!(declare(br#"{"id":"a","who":"ann"}"#), None);
 }

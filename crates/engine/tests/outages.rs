@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
-use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
+use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Input, Issuer, LogCommand, MeshCommand, Output, Replica, RestoredKeys, Setup, Stop,
 };
@@ -30,9 +30,11 @@ thread_local! {
     static FEE: Cell<u32> = const { Cell::new(0) };
     /// The number of the configuration that replicas start in.
     static CONFIGURATION: Cell<u32> = const { Cell::new(0) };
+    /// Whether the application has a table that expires.
+    static EXPIRES: Cell<bool> = const { Cell::new(false) };
 }
 
-#[derive(serde::Serialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Charge {
     fee: u32,
 }
@@ -106,7 +108,11 @@ impl Ledger {
         settings: Settings,
         issuer: Issuer,
     ) -> Ledger {
-        let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
+        let mut application = Application::builder("desk", 1).stream::<Note>("notes", 1);
+        if EXPIRES.get() {
+            let seen = Table::<u64, Charge>::new("seen", &["id"]);
+            application = application.table(seen.expires_after(Duration::from_secs(20)));
+        }
         let application = Arc::new(application.build().unwrap());
         let layout = Layout::new(&application, SHARDS, 1, lanes);
         let mut checkpoint = Checkpoint::genesis(&layout, []);
@@ -269,6 +275,33 @@ fn a_stall_adds_at_most_a_minute_however_many_batches_are_cut_in_it() {
             ledger.run_for(Duration::from_secs(3));
             let added_s = ledger.time_after_an_event_s() - before_s;
             assert!(added_s <= 60 + 4, "{added_s} s without {away:?}, with pauses of {pause:?}");
+        }
+    }
+}
+
+#[test]
+fn an_outage_uses_up_no_lifetime_whether_or_not_events_wait_in_it() {
+    EXPIRES.set(true);
+    for away in [Away::Shard(0), Away::Shard(1), Away::Shard(3), Away::Log] {
+        for is_idle in [true, false] {
+            let mut ledger = Ledger::new(settings_that_never_refuse());
+            let before_s = ledger.time_after_an_event_s();
+            ledger.away = Some(away);
+            if is_idle {
+                ledger.give(0, Input::LogIsReached(away != Away::Log));
+            } else {
+                ledger.post(0, 1);
+            }
+            ledger.run_for(Duration::from_secs(25));
+            ledger.away = None;
+            ledger.give(0, Input::LogIsReached(true));
+            ledger.run_for(Duration::from_secs(2));
+            let after_s = ledger.time_after_an_event_s();
+            let added_s = after_s - before_s;
+            assert!(added_s <= 3 + 4, "{added_s} s without {away:?}; idle: {is_idle}");
+
+            ledger.run_for(Duration::from_secs(19));
+            assert!(ledger.time_after_an_event_s().abs_diff(after_s + 20) <= 1, "{away:?}");
         }
     }
 }

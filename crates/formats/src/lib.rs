@@ -76,6 +76,8 @@ impl std::fmt::Display for Misfit<'_> {
 /// Reads records. It allocates only until its buffers have grown.
 #[derive(Default)]
 pub struct Decoder {
+    /// Those of the batch that the next record is in.
+    pub rules: Rules,
     fields: Vec<u8>,
     entries: Vec<protobuf::Entry>,
 }
@@ -91,7 +93,10 @@ impl Decoder {
         let (out, mut budget) = (&mut self.fields, Budget::for_record(record.len()));
         out.clear();
         out.extend_from_slice(FIELDS_MAGIC);
-        let rules = schema.rules();
+        let rules = match schema.rules() {
+            Rules::First => Rules::First,
+            compiled_by => compiled_by.max(self.rules),
+        };
         match schema.format() {
             Format::Json if Fields::of(body).is_some() => return Err("it is not JSON"),
             Format::Json => return Ok(body),

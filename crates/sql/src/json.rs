@@ -21,6 +21,24 @@ pub(crate) fn read_event<'a>(
     inputs: &'a [Column],
     arena: &'a Arena,
 ) -> Result<Row<'a>, Refusal<'a>> {
+    read(json, inputs, arena, true)
+}
+
+/// The same, whatever the inputs' domains say.
+pub(crate) fn read_unchecked<'a>(
+    json: &'a [u8],
+    inputs: &'a [Column],
+    arena: &'a Arena,
+) -> Option<Row<'a>> {
+    read(json, inputs, arena, false).ok()
+}
+
+fn read<'a>(
+    json: &'a [u8],
+    inputs: &'a [Column],
+    arena: &'a Arena,
+    checks_domains: bool,
+) -> Result<Row<'a>, Refusal<'a>> {
     if json.len() > MAX_VALUE_BYTES {
         return Err(Stop::TOO_LARGE.into());
     }
@@ -28,7 +46,7 @@ pub(crate) fn read_event<'a>(
     if text.starts_with('\u{feff}') {
         return Err(Refusal::malformed("the event begins with a UTF-8 byte-order mark"));
     }
-    let mut reader = JsonReader { text, at: 0, arena };
+    let mut reader = JsonReader { text, at: 0, arena, checks_domains };
     let values = reader.object(inputs, 1).map_err(|refusal| *refusal)?;
     if reader.peek().is_some() { Err(*reader.unexpected()) } else { Ok(values) }
 }
@@ -52,6 +70,7 @@ struct JsonReader<'a> {
     text: &'a str,
     at: usize,
     arena: &'a Arena,
+    checks_domains: bool,
 }
 
 impl<'a> JsonReader<'a> {
@@ -170,6 +189,7 @@ impl<'a> JsonReader<'a> {
         };
         let value = value.ok_or_else(|| malformed(name, format_args!("is not a valid {ty}")))?;
         if let Some(domain) = &ty.domain
+            && self.checks_domains
             && !domain.checks.iter().all(|check| check.by_shortcut(&value) == Some(true))
         {
             run::check(&domain.checks, value, self.arena)

@@ -165,6 +165,9 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
         match files.iter_mut().find(|file| file.table.name() == table) {
             Some(file) => {
                 file.is_own_export = is_own && checksums.contains_key(&table);
+                let is_needed = file.table.refuses_nulls() && checksums.contains_key(&table);
+                file.exporter = (sql.as_ref().filter(|_| is_needed))
+                    .and_then(|sql| application.compile_other(sql)?.table_named(&table));
                 file.exported = Some((rows, checksums.remove(&table)));
                 file.earlier = file.find_earlier_version(application);
             }
@@ -189,6 +192,8 @@ struct TableFile<'a> {
     exported: Option<(u64, Option<String>)>,
     /// Whether this very version exported it, and nobody has edited it since.
     is_own_export: bool,
+    /// The table in SQL that it is an unedited export of, if that matters.
+    exporter: Option<&'a TableSchema>,
     /// The table in the earlier version that exported it, if that had fewer columns.
     earlier: Option<TableSchema>,
 }
@@ -196,7 +201,16 @@ struct TableFile<'a> {
 impl<'a> TableFile<'a> {
     fn new(folder::Found { table, path, parts }: folder::Found<'a>) -> Self {
         let bytes = parts.iter().map(|part| part.bytes).sum();
-        TableFile { table, path, parts, bytes, exported: None, is_own_export: false, earlier: None }
+        TableFile {
+            table,
+            path,
+            parts,
+            bytes,
+            exported: None,
+            is_own_export: false,
+            exporter: None,
+            earlier: None,
+        }
     }
 
     fn find_earlier_version(&self, application: &Application) -> Option<TableSchema> {
@@ -291,6 +305,7 @@ impl<'a> TableFile<'a> {
             Some(earlier) => visit(state, ReadRow { value: &self.upgrade(earlier, &row)?, ..row }),
         };
         let table = self.earlier.as_ref().unwrap_or(self.table);
+        let table = &self.exporter.map_or_else(|| table.clone(), |old| table.for_export_of(old));
         Parts { parts: &self.parts, table, is_export: self.exported.is_some() }
             .scan(progress, visit)
     }

@@ -26,7 +26,9 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<()> {
         let sql = read(&self.file)?;
-        compile_or_exit(&self.file, &sql);
+        if let Err(mistake) = ledgerline_sql::application(&sql.name, &sql.source.text) {
+            exit_with(&self.file, mistake);
+        }
         print!("{}", ledgerline_sql::compile(&sql.source.text)?.describe_keys());
         Ok(())
     }
@@ -63,13 +65,21 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
 ) -> Result<()> {
     if let Some(path) = named_file(matches) {
         let given = read(path)?;
-        let application = compile_or_exit(path, &given);
-        return match own_sql(matches).await {
-            None => run(application).await,
-            // The file may have been renamed, and the ledger keeps its name.
-            Some(Some(stored)) if stored.source.text == given.source.text => {
-                run(compile_stored(&stored)?).await
+        let own = own_sql(matches).await;
+        // The file may have been renamed, and the ledger keeps its name. A new ledger might refuse its text.
+        let is_given = |stored: &&SqlFile| stored.source.text == given.source.text;
+        if let Some(stored) = own.iter().flatten().find(is_given) {
+            return run(compile_stored(stored)?).await;
+        }
+        let application = match ledgerline_sql::application(&given.name, &given.source.text) {
+            Ok(application) => application.into(),
+            Err(_) if sql_of_origin(matches).await.iter().any(|origin| is_given(&origin)) => {
+                compile_stored(&given)?
             }
+            Err(mistake) => exit_with(path, mistake),
+        };
+        return match own {
+            None => run(application).await,
             Some(stored) => bail!(
                 "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
                  run the ledger as it is, name no file. To change its application, use `deploy`",
@@ -134,11 +144,6 @@ pub fn read(path: &Path) -> Result<SqlFile> {
         |letter: char| if letter.is_ascii_alphanumeric() || letter == '-' { letter } else { '_' };
     let name = stem.chars().map(plain).take(MOST_NAME_BYTES).collect();
     Ok(SqlFile { name, source: SqlSource { text, lineage: None } })
-}
-
-fn compile_or_exit(path: &Path, sql: &SqlFile) -> Arc<Application> {
-    let compiled = ledgerline_sql::application(&sql.name, &sql.source.text);
-    compiled.unwrap_or_else(|mistake| exit_with(path, mistake)).into()
 }
 
 /// Editors read this form, so it has no `error:` in front. The command has not begun.

@@ -131,6 +131,7 @@ impl ApplicationBuilder {
         let mut builder = self.stream_with::<E>(name, partitions, Json);
         let stream = builder.application.streams.last_mut().expect("it was just added");
         stream.read_members = ReadMembers::of::<E>();
+        stream.can_be_probed = true;
         builder
     }
 
@@ -222,8 +223,9 @@ impl ApplicationBuilder {
         if !self.application.streams[index].can_have_ids {
             return Err("its events have no ids; implement Event::id".into());
         }
-        let table = self.add_table(|id| Outcomes(id).table(name, window))?;
-        self.application.streams[index].outcomes = Some(Outcomes(table));
+        let id_type = self.application.streams[index].id_type;
+        let table = self.add_table(|id| Outcomes(id, id_type).table(name, window))?;
+        self.application.streams[index].outcomes = Some(Outcomes(table, id_type));
         Ok(())
     }
 

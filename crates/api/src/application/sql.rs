@@ -61,6 +61,11 @@ impl Application {
         own.is_related_to(source).then(|| compile(&self.name, source))
     }
 
+    /// Compiles any SQL, if this application is written in SQL too.
+    pub fn compile_other(&self, source: &SqlSource) -> Option<&'static Arc<Application>> {
+        self.sql.as_ref().and_then(|(_, compile)| compile(&self.name, source).ok())
+    }
+
     /// The source of the next version, if this one is written in SQL.
     pub fn next_sql(&self, text: &str) -> Option<SqlSource> {
         let lineage = SqlLineage {

@@ -2,7 +2,8 @@
 //!
 //! An id's row keeps a *likeness* of its first event: a digest of its values, one of what its codec
 //! packed, and one of each top-level member. Which members the stream reads counts only when two
-//! likenesses are compared, so a build that reads one more member still writes the same rows.
+//! likenesses are compared, so a build that reads one more member still writes the same rows. An event
+//! with nested or very many members also gets an [outline](super::outline).
 //!
 //! Receipts hash those rows, so these digests never change for a batch that has been logged.
 
@@ -14,7 +15,10 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, MapAccess, SeqAccess, V
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::json_parts;
+use super::outline::{self, Outline};
 use crate::numbers::{json_numbers, without_exponent};
+use crate::rules::Rules;
 use crate::{Fields, panics, short};
 
 /// The digests of an event with more members would cost more than its outcome.
@@ -48,6 +52,8 @@ pub(super) enum Listed<'a> {
     Nothing,
     Members {
         key: Option<&'a [u8]>,
+        /// Whether the stream could make use of an outline.
+        may_outline: bool,
     },
 }
 
@@ -58,11 +64,15 @@ pub(crate) struct Likeness<'a> {
     pub digest: u64,
     /// Its record's key, and its members unless it is no object or has too many.
     pub members: &'a [MemberDigest],
+    /// It is empty if the members say all.
+    pub outline: &'a [u8],
 }
 
 impl<'a> Likeness<'a> {
     /// Begins a likeness in a packed event. It neither begins a key nor ends the keys.
     const MARK: u8 = 6;
+    /// Comes before the count of members, which is never so high, if an outline and its length follow those.
+    const HAS_OUTLINE: u8 = 0xff;
 
     /// Appends what [`Likeness::read`] reads.
     pub(super) fn write(value: &[u8], packed: &[u8], listed: Listed, out: &mut Vec<u8>) {
@@ -70,11 +80,13 @@ impl<'a> Likeness<'a> {
         let start = out.len();
         short::append_array(out, [0; 9]);
         let mut count = 0;
+        let mut is_nested = false;
         let values = [false, true].into_iter().find_map(|is_by_member| {
             count = 0;
             out.truncate(start + 9);
             digest_of_values(value, is_by_member, &mut |name, value| {
                 count += 1;
+                is_nested |= value.has_members;
                 if count <= MOST_MEMBERS {
                     short::append_array(out, member_digest(name, value.bare));
                     if value.loose != value.bare {
@@ -86,7 +98,8 @@ impl<'a> Likeness<'a> {
         if count > MOST_MEMBERS || values.is_none() || matches!(listed, Listed::Nothing) {
             out.truncate(start + 9);
         }
-        if let Listed::Members { key: Some(key) } = listed {
+        let needs_outline = is_nested || count > MOST_MEMBERS;
+        if let Listed::Members { key: Some(key), .. } = listed {
             out.extend(member_digest(KEY_NAME, xxh3_64(key)));
         }
         let count = (out.len() - start - 9) / size_of::<MemberDigest>();
@@ -94,36 +107,80 @@ impl<'a> Likeness<'a> {
         let values = values.unwrap_or_else(|| super::once::digest(value));
         out[start..start + 8].copy_from_slice(&(values << 32 | packed >> 32).to_le_bytes());
         out[start + 8] = count as u8;
+        if needs_outline
+            && matches!(listed, Listed::Members { may_outline: true, .. })
+            && let Some(outline) = json_parts::of_event(value).and_then(|json| Outline::of(&json))
+        {
+            let outline = outline.to_bytes();
+            out.insert(start + 8, Self::HAS_OUTLINE);
+            out.extend((outline.len() as u16).to_le_bytes());
+            out.extend(outline);
+        }
     }
 
     /// Reads one from the front of `bytes`, and returns the rest too.
     #[inline]
     pub fn read(bytes: &'a [u8]) -> Option<(Likeness<'a>, &'a [u8])> {
         let (digest, rest) = bytes.strip_prefix(&[Self::MARK])?.split_first_chunk()?;
-        let (count, rest) = rest.split_first()?;
+        let outlined = rest.strip_prefix(&[Self::HAS_OUTLINE]);
+        let (count, rest) = outlined.unwrap_or(rest).split_first()?;
         let member_bytes = usize::from(*count) * size_of::<MemberDigest>();
-        let (members, rest) = rest.split_at_checked(member_bytes)?;
+        let (members, mut rest) = rest.split_at_checked(member_bytes)?;
+        let mut outline = &[][..];
+        if outlined.is_some() {
+            let (length, after) = rest.split_first_chunk()?;
+            (outline, rest) = after.split_at_checked(u16::from_le_bytes(*length).into())?;
+        }
         let digest = u64::from_le_bytes(*digest);
-        Some((Likeness { digest, members: members.as_chunks().0 }, rest))
+        Some((Likeness { digest, members: members.as_chunks().0, outline }, rest))
     }
 
-    /// `reads_key` says whether this event has looked at its record's key.
+    /// `reads_key` says whether this event has looked at its record's key. `probe` is there if its type
+    /// can be asked which members it ignores.
     pub(super) fn compare(
         self,
         first: Likeness,
         read: &ReadMembers,
         reads_key: bool,
+        probe: Option<Probe>,
     ) -> Resemblance {
         let difference = self.digest ^ first.digest;
         if reads_key && self.key().zip(first.key()).is_some_and(|(own, first)| own != first) {
             Resemblance::Other
         } else if difference >> 32 == 0 || difference << 32 == 0 {
             Resemblance::Same
-        } else if are_alike(&self.members_that(read), &first.members_that(read)) {
+        } else if are_alike(&self.members_that(read), &first.members_that(read))
+            || probe.and_then(|probe| first.differs_only_in_ignored(probe, read)) == Some(true)
+        {
             Resemblance::Alike
         } else {
             Resemblance::Other
         }
+    }
+
+    /// Whether a retry differs from this, its first event, only in members that its type ignores.
+    #[cold]
+    fn differs_only_in_ignored(self, retry: Probe, read: &ReadMembers) -> Option<bool> {
+        let json = json_parts::of_event(retry.event)?;
+        let own = Outline::of(&json)?;
+        let first = match self.outline {
+            [] => self.named_like(&own, read)?,
+            outline => Outline::read(outline)?,
+        };
+        Some(outline::ignores(&json, &own.differences(&first), retry.accepts))
+    }
+
+    /// The outline of an event without nested members. Only its names' digests are kept, so each
+    /// that may be read must be in `other` too.
+    fn named_like(self, other: &Outline, read: &ReadMembers) -> Option<Outline> {
+        let outermost = other.0.keys().filter(|path| path.len() == 1);
+        let named = |(member, _): Member| {
+            let (name, digest) = member.split_first_chunk()?;
+            let path = outermost.clone().find(|path| name_digest(path[0].as_bytes()) == *name)?;
+            Some((path.clone(), digest.try_into().ok()?))
+        };
+        let members = Some(self.members_that(read)).filter(|members| !members.is_empty())?;
+        members.into_iter().map(named).collect::<Option<_>>().map(Outline)
     }
 
     fn key(self) -> Option<&'a MemberDigest> {
@@ -142,6 +199,13 @@ impl<'a> Likeness<'a> {
         members.sort_unstable();
         members
     }
+}
+
+/// A retry's value, and whether its type accepts some fields.
+#[derive(Clone, Copy)]
+pub(super) struct Probe<'a> {
+    pub event: &'a [u8],
+    pub accepts: &'a dyn Fn(&[u8]) -> bool,
 }
 
 /// A member's digest without its variants, and with them if it has any.
@@ -233,7 +297,8 @@ type EachMember<'e> = &'e mut dyn FnMut(&[u8], ValueDigests);
 fn digest_of_values(value: &[u8], is_by_member: bool, each: EachMember) -> Option<u64> {
     let value = Fields::without_notes(value);
     let json = match Fields::of(&value) {
-        Some(fields) => Cow::Owned(fields.to_json().ok()?),
+        Some(fields) if Rules::current() < Rules::Fourth => Cow::Owned(fields.to_json().ok()?),
+        Some(fields) => Cow::Owned(fields.to_lossy_json()?),
         None => Cow::Borrowed(value.strip_prefix(super::BYTE_ORDER_MARK).unwrap_or(&value)),
     };
     let mut copy = Vec::new();
@@ -267,10 +332,17 @@ struct ValueDigests {
     /// It also ignores the name of an object's only member, if that is absent. The name may be that of an
     /// enum's variant.
     bare: u64,
+    /// Whether it is an object, or a list that holds one.
+    has_members: bool,
 }
 
 /// Each digest of what counts as absent.
-const ABSENT: u64 = 0;
+pub(super) const ABSENT: u64 = 0;
+
+/// The [loosest](ValueDigests::bare) digest of a JSON value.
+pub(super) fn bare_digest(json: &str) -> u64 {
+    ValueDigests::of_member(json.as_bytes()).bare
+}
 
 /// The seeds that tell the kinds of value apart.
 #[derive(Clone, Copy)]
@@ -287,7 +359,7 @@ impl ValueDigests {
     fn of(kind: Kind, bytes: &[u8], is_empty: bool) -> ValueDigests {
         let exact = xxh3_64_with_seed(bytes, kind as u64);
         let loose = if is_empty { ABSENT } else { exact };
-        ValueDigests { exact, loose, bare: loose }
+        ValueDigests { exact, loose, bare: loose, has_members: matches!(kind, Kind::Object) }
     }
 
     fn of_member(json: &[u8]) -> ValueDigests {
@@ -353,7 +425,7 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
     }
 
     fn visit_unit<E>(self) -> Result<ValueDigests, E> {
-        Ok(ValueDigests { exact: ABSENT, loose: ABSENT, bare: ABSENT })
+        Ok(ValueDigests { exact: ABSENT, loose: ABSENT, bare: ABSENT, has_members: false })
     }
 
     fn visit_bool<E>(self, value: bool) -> Result<ValueDigests, E> {
@@ -386,6 +458,7 @@ impl<'de> Visitor<'de> for Digester<'_, '_, '_> {
             digests.exact = xxh3_64_with_seed(&item.exact.to_le_bytes(), digests.exact);
             digests.loose = xxh3_64_with_seed(&item.loose.to_le_bytes(), digests.loose);
             digests.bare = xxh3_64_with_seed(&item.bare.to_le_bytes(), digests.bare);
+            digests.has_members |= item.has_members;
         }
         Ok(digests)
     }

@@ -6,9 +6,12 @@
 mod emits;
 mod expiry;
 mod generated;
+mod ids;
+mod json_parts;
 pub(crate) mod likeness;
 mod metadata;
 mod once;
+mod outline;
 mod scope;
 pub(crate) mod stream;
 mod table;
@@ -22,6 +25,7 @@ pub use self::emits::{
 };
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
+pub use self::ids::IdType;
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
 pub use self::scope::{LookUps, Span, end_of, table_scope};
@@ -39,7 +43,7 @@ pub use crate::decimal::{
     format as format_decimal, of_float as decimal_of_float, parse as parse_decimal,
 };
 pub use crate::fields::unions::{field_mark, open_branch, open_only_record};
-pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
+pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH, write_single};
 pub use crate::frame::{
     EventHead, Frame, FrameCall, FrameGuard, FrameSettings, Misfit, POISON, Progress, RowWrite,
     Ruling, Slot, TableSet, Unguarded,

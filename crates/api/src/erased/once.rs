@@ -13,12 +13,13 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::likeness::{Likeness, ReadMembers, Resemblance};
+use super::likeness::{Likeness, Probe, ReadMembers, Resemblance};
 use super::{
-    KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, Outcome, OutcomeFrame, Status, TableId,
+    IdType, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, Outcome, OutcomeFrame, Status, TableId,
     TableSchema,
 };
-use crate::{Placement, Rejection, Table, short, stored};
+use crate::rules::Rules;
+use crate::{Placement, Rejection, Table, outcome, short, stored};
 
 /// The format of a row whose digest is of its event's packed bytes. Batches before version 9 write it.
 const OF_BYTES: u8 = 1;
@@ -26,6 +27,8 @@ const OF_BYTES: u8 = 1;
 const OF_VALUES: u8 = 2;
 /// That of a row whose `fields` begin with one more member: the rest of that likeness, in base64.
 const WITH_MEMBERS: u8 = 3;
+/// The same, with a dot and then its event's [outline](super::outline) in that member.
+const WITH_OUTLINE: u8 = 4;
 const MEMBERS_NAME: &str = r#""~":""#;
 /// What a repeat adds if its event is not the same as the first one.
 const BODY_DIFFERS: &[u8] = br#""body_differs":true"#;
@@ -53,10 +56,10 @@ impl TryFrom<Row<String>> for CheckedRow {
     fn try_from(row: Row<String>) -> Result<Self, Self::Error> {
         let is_json = serde_json::from_str::<IgnoredAny>(&format!("{{{}}}", row.fields)).is_ok();
         let is_blank = row.fields.trim_ascii().is_empty() && !row.fields.is_empty();
-        if !(OF_BYTES..=WITH_MEMBERS).contains(&row.format) {
-            Err("this release reads only outcomes of formats 1 to 3")
+        if !(OF_BYTES..=WITH_OUTLINE).contains(&row.format) {
+            Err("this release reads only outcomes of formats 1 to 4")
         } else if split_fields(row.format, &row.fields).is_none() {
-            Err("the fields of an outcome of format 3 must begin with the member `~`")
+            Err("the fields of an outcome of format 3 or 4 must begin with the member `~`")
         } else if !is_json || is_blank || row.fields.contains(['\n', '\r']) {
             Err("fields must be one line with the members of a JSON object, without its braces")
         } else {
@@ -69,7 +72,7 @@ impl TryFrom<Row<String>> for CheckedRow {
 fn split_fields(format: u8, fields: &str) -> Option<(&str, &str)> {
     match format {
         OF_BYTES | OF_VALUES => Some(("", fields)),
-        WITH_MEMBERS => {
+        WITH_MEMBERS | WITH_OUTLINE => {
             let (members, rest) = fields.strip_prefix(MEMBERS_NAME)?.split_once('"')?;
             Some((members, rest.strip_prefix(',').or(rest.is_empty().then_some(rest))?))
         }
@@ -85,6 +88,14 @@ impl<'a> Row<&'a str> {
         Some((Row { fields, ..row }, members))
     }
 
+    /// What became of the first event, for a sender who may be about to pay again.
+    fn fate(&self) -> Cow<'static, str> {
+        match self.applied {
+            true => "was applied".into(),
+            false => format!("was rejected as {}", self.reason).into(),
+        }
+    }
+
     fn outcome(&self) -> Outcome<'a> {
         let status =
             if self.applied { Status::Applied } else { Status::Rejected { reason: self.reason } };
@@ -94,7 +105,7 @@ impl<'a> Row<&'a str> {
 
 /// The table in which a stream [remembers](crate::ApplicationBuilder::once_per_id) each id's outcome.
 #[derive(Clone, Copy, Debug)]
-pub struct Outcomes(pub(crate) TableId);
+pub struct Outcomes(pub(crate) TableId, pub(crate) IdType);
 
 impl Outcomes {
     pub(crate) fn table(self, stream: &str, window: Duration) -> Result<TableSchema, String> {
@@ -102,13 +113,18 @@ impl Outcomes {
         let table = Table::<String, CheckedRow>::new(format!("{stream}_outcomes").leak(), &["id"]);
         let mut schema = TableSchema::new(self.0, table.expires_after(window))?;
         schema.is_system = true;
+        schema.id_type = Some(self.1);
         Ok(schema)
     }
 
-    /// The stored key of an id, unless no event can have run under it.
-    pub fn key(self, id: &str) -> Option<Vec<u8>> {
-        let mut key = Vec::new();
-        self.append_key(id, &mut key).ok().map(|()| key)
+    /// Each way in which an id that a client has spelled like this may be stored, with its key. The
+    /// first that has a row counts.
+    pub fn keys_for(self, id: &str) -> Vec<(String, Vec<u8>)> {
+        let with_key = |id: String| {
+            let mut key = Vec::new();
+            self.append_key(&id, &mut key).ok().map(|()| (id, key))
+        };
+        self.1.spellings(id).into_iter().filter_map(with_key).collect()
     }
 
     #[inline]
@@ -203,6 +219,8 @@ pub(super) struct Arrival<'a> {
     pub likeness: Option<Likeness<'a>>,
     /// Whether it has looked at its record's key.
     pub reads_key: bool,
+    pub rules: Rules,
+    pub probe: Option<Probe<'a>>,
 }
 
 impl Arrival<'_> {
@@ -219,10 +237,21 @@ impl Arrival<'_> {
             let row = Row { format, digest, applied, reason, fields };
             stored::append(&row, out).expect("a row can be written to memory");
         };
-        let Some(Likeness { digest, members }) = self.likeness else {
+        let Some(Likeness { digest, members, outline }) = self.likeness else {
             return append(OF_BYTES, (self.byte_digests)()[0], &fields, out);
         };
         let start = out.len();
+        if !outline.is_empty() {
+            let [members, outline] =
+                [members.as_flattened(), outline].map(|part| STANDARD.encode(part));
+            let comma = if fields.is_empty() { "" } else { "," };
+            let fields = format!("{MEMBERS_NAME}{members}.{outline}\"{comma}{fields}");
+            append(WITH_OUTLINE, digest, &fields, out);
+            if out.len() - start <= MAX_ROW_BYTES {
+                return;
+            }
+            out.truncate(start);
+        }
         if !members.is_empty() {
             // The stored form of a `Row`, whose last text is written in pieces after its length.
             let end = if fields.is_empty() { "\"" } else { "\"," };
@@ -244,27 +273,77 @@ impl Arrival<'_> {
     pub fn write_repeat(&self, row: &[u8], read: &ReadMembers, frame: &mut Vec<u8>) {
         let Some((first, members)) = Row::read(row) else {
             let rejection = Rejection::encoding_failed("the outcome of this id can't be read");
-            return crate::outcome::write_rejected(&rejection, frame);
+            return outcome::write_rejected(&rejection, frame);
         };
-        let resemblance = match self.likeness.filter(|_| first.format != OF_BYTES) {
-            Some(own) => {
-                let members = STANDARD.decode(members).unwrap_or_default();
-                let first = Likeness { digest: first.digest, members: members.as_chunks().0 };
-                own.compare(first, read, self.reads_key)
-            }
+        let resemblance = match self.compare(&first, members, read) {
+            Some(resemblance) => resemblance,
             None if (self.byte_digests)().contains(&first.digest) => Resemblance::Same,
             // Other bytes may spell the same values, and an honest retry must not hear that it failed.
             None => Resemblance::Alike,
         };
-        let comma = if first.fields.is_empty() { "" } else { "," };
-        let marked;
+        self.write_as(resemblance, &first, frame);
+    }
+
+    /// Takes `frame` for the rejection of an event that does not parse. It becomes the first outcome of one of
+    /// these ids, given by their keys and rows, if the event is that one's retry.
+    #[cold]
+    pub fn write_unparsed<'r>(
+        &self,
+        used_ids: impl Iterator<Item = (&'r [u8], &'r [u8])>,
+        read: &ReadMembers,
+        frame: &mut Vec<u8>,
+    ) {
+        let mut note = None;
+        for (key, row) in used_ids {
+            let id = postcard::from_bytes::<&str>(&key[KEY_PREFIX_BYTES..]).ok();
+            let Some((id, (first, members))) = id.zip(Row::read(row)) else { continue };
+            match self.compare(&first, members, read) {
+                None | Some(Resemblance::Other) => {
+                    note = note
+                        .or(Some(format!("an earlier event with the id {id} {}", first.fate())));
+                }
+                Some(resemblance) => {
+                    self.write_as(resemblance, &first, frame);
+                    return outcome::add_id(id, frame);
+                }
+            }
+        }
+        if let Some(note) = note {
+            outcome::extend_detail(&note, frame);
+        }
+    }
+
+    /// `None` unless both events have a likeness.
+    fn compare(&self, first: &Row<&str>, members: &str, read: &ReadMembers) -> Option<Resemblance> {
+        let own = self.likeness.filter(|_| first.format != OF_BYTES)?;
+        let (members, outline) = members.split_once('.').unwrap_or((members, ""));
+        let [members, outline] =
+            [members, outline].map(|part| STANDARD.decode(part).unwrap_or_default());
+        let first =
+            Likeness { digest: first.digest, members: members.as_chunks().0, outline: &outline };
+        Some(own.compare(first, read, self.reads_key, self.probe))
+    }
+
+    fn write_as(&self, resemblance: Resemblance, first: &Row<&str>, frame: &mut Vec<u8>) {
+        let marked = |members: &str| {
+            let comma = if members.is_empty() { "" } else { "," };
+            [BODY_DIFFERS, comma.as_bytes(), members.as_bytes()].concat()
+        };
+        let body;
         let repeat = match resemblance {
             Resemblance::Same => first.outcome(),
             Resemblance::Alike => {
-                marked = [BODY_DIFFERS, comma.as_bytes(), first.fields.as_bytes()].concat();
-                Outcome { body: &marked, ..first.outcome() }
+                body = marked(first.fields);
+                Outcome { body: &body, ..first.outcome() }
             }
-            Resemblance::Other => Outcome::rejected(Rejection::ID_REUSED, BODY_DIFFERS),
+            Resemblance::Other if self.rules < Rules::Fourth => {
+                Outcome::rejected(Rejection::ID_REUSED, BODY_DIFFERS)
+            }
+            Resemblance::Other => {
+                let detail = format!("the first event with this id {}", first.fate());
+                body = marked(&format!(r#""detail":{}"#, serde_json::Value::from(detail)));
+                Outcome::rejected(Rejection::ID_REUSED, &body)
+            }
         };
         frame.clear();
         Outcome { is_repeat: true, ..repeat }.write(frame);

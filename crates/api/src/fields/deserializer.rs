@@ -1,12 +1,14 @@
 //! Gives [`Fields`] to serde as `serde_json` would give the same fields.
 
-use serde::de::value::{BorrowedStrDeserializer, Error, MapAccessDeserializer, SeqDeserializer};
+use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer, SeqDeserializer};
 use serde::de::{DeserializeSeed, Deserializer, Error as _, MapAccess, SeqAccess, Visitor};
 use serde::forward_to_deserialize_any;
 
+use super::probe::Error;
 use super::unions::alone_has;
 use super::{
-    BRANCH, BYTES, END, Fields, MAX_FIELDS_DEPTH, NULL, ONLY_RECORD, Token, damaged, finite, utf8,
+    BRANCH, BYTES, END, Fields, MAX_FIELDS_DEPTH, NONSENSE, NONSENSE_BYTES, NULL, ONLY_RECORD,
+    Token, damaged, finite, utf8,
 };
 use crate::rules::Rules;
 
@@ -55,7 +57,7 @@ impl<'a> Reader<'a> {
         if fields.is_empty() || fields.contains(&record) {
             return Ok(false);
         }
-        if !name.eq_ignore_ascii_case(record) && !alone_has(marks, fields) {
+        if !is_named_like(name, record) && !alone_has(marks, fields) {
             return Err(Error::custom(format!(
                 "expected struct {name}, found `{record}`, which is one of several records in a union"
             )));
@@ -68,6 +70,13 @@ impl<'a> Reader<'a> {
     fn is_at_end(&self) -> bool {
         self.fields.0.first() == Some(&END)
     }
+}
+
+/// SQL spells `OpenAccount` as `open_account`.
+fn is_named_like(name: &str, record: &str) -> bool {
+    let letters = |name: &str| name.replace('_', "").to_ascii_lowercase();
+    name.eq_ignore_ascii_case(record)
+        || Rules::current() >= Rules::Fourth && letters(name) == letters(record)
 }
 
 #[inline(always)]
@@ -99,6 +108,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.fields.note_blind_read();
+        if self.fields.take(NONSENSE) {
+            return visitor.visit_borrowed_bytes(NONSENSE_BYTES);
+        }
         let token = self.fields.token().ok_or_else(damaged)?;
         self.visit(token, visitor)
     }

@@ -8,13 +8,15 @@
 //! poison cases hold these bytes, so the magic ends in a version.
 
 mod deserializer;
+pub(crate) mod probe;
 pub(crate) mod unions;
 
 use serde::Deserialize;
-use serde::de::Error as _;
-use serde::de::value::Error;
+use serde::de::{DeserializeSeed, Error as _};
 
 use self::deserializer::Reader;
+use self::probe::Error;
+use crate::rules::Rules;
 use crate::{Rejection, Timestamp};
 
 /// How the form begins. No text does.
@@ -37,6 +39,11 @@ const END: u8 = 11;
 /// These open an object too, with a note about its [union](unions).
 const ONLY_RECORD: u8 = 12;
 const BRANCH: u8 = 13;
+/// Only a [probe] has this. It is these bytes, even to a reader that would be given others as a list.
+const NONSENSE: u8 = 14;
+const NONSENSE_BYTES: &[u8] = b"\xff";
+/// A `FLOAT`, with a note that it was sent in 32 bits.
+const SINGLE: u8 = 15;
 
 /// The fields of an Avro or Protobuf event, for a codec that [reads them](crate::Codec::reads_fields).
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +96,18 @@ impl Token<'_> {
     }
 }
 
+/// Appends a float of 32 bits. It is read as the number that it prints as, so 19.99 stays 19.99.
+pub fn write_single(value: f32, rules: Rules, out: &mut Vec<u8>) {
+    put_word(if rules < Rules::Fourth { FLOAT } else { SINGLE }, f64::from(value).to_bits(), out);
+}
+
+/// The double with the digits of a float. Narrowing it must give that float again.
+#[inline(never)]
+fn as_printed(single: f32) -> f64 {
+    let printed = format!("{single:e}").parse().ok();
+    printed.filter(|&double: &f64| double as f32 == single).unwrap_or(single.into())
+}
+
 #[inline(always)]
 fn put_word(tag: u8, word: u64, out: &mut Vec<u8>) {
     let mut token = [tag; 9];
@@ -122,6 +141,12 @@ impl<'a> Fields<'a> {
         T::deserialize(&mut Reader::new(self)).map_err(malformed)
     }
 
+    /// The same, for a type that is known only at run time.
+    #[doc(hidden)]
+    pub fn deserialize_seed<S: DeserializeSeed<'a>>(self, seed: S) -> Result<S::Value, Rejection> {
+        seed.deserialize(&mut Reader::new(self)).map_err(malformed)
+    }
+
     /// Takes the next token, if there is one.
     #[inline(always)]
     pub fn token(&mut self) -> Option<Token<'a>> {
@@ -132,6 +157,7 @@ impl<'a> Fields<'a> {
             SIGNED => Token::Integer(self.word()?.into()),
             UNSIGNED => Token::Integer(self.word()?.cast_unsigned().into()),
             FLOAT => Token::Float(f64::from_bits(self.word()?.cast_unsigned())),
+            SINGLE => Token::Float(as_printed(f64::from_bits(self.word()?.cast_unsigned()) as f32)),
             TEXT => Token::Text(self.string()?),
             BYTES => Token::Bytes(self.string()?),
             TIME => Token::Time(self.word()?, Timestamp::from_unix_micros(self.word()?)),
@@ -139,6 +165,7 @@ impl<'a> Fields<'a> {
             OBJECT => Token::Object,
             END => Token::End,
             ONLY_RECORD | BRANCH => self.string().map(|_| Token::Object)?,
+            NONSENSE => Token::Bytes(NONSENSE_BYTES),
             _ => return None,
         })
     }
@@ -174,16 +201,33 @@ impl<'a> Fields<'a> {
     /// The same as JSON. A time is RFC 3339 text there, and bytes are a list of numbers.
     pub fn to_json(mut self) -> Result<Vec<u8>, Rejection> {
         let mut json = Vec::with_capacity(self.0.len());
-        self.write_json(0, &mut json).map(|()| json).map_err(malformed)
+        self.write_json(0, false, &mut json).map(|()| json).map_err(malformed)
     }
 
-    fn write_json(&mut self, depth: usize, json: &mut Vec<u8>) -> Result<(), Error> {
+    /// The same, with a text for each value that JSON cannot hold.
+    pub(crate) fn to_lossy_json(mut self) -> Option<Vec<u8>> {
+        let mut json = Vec::with_capacity(self.0.len());
+        self.write_json(0, true, &mut json).ok().map(|()| json)
+    }
+
+    fn write_json(
+        &mut self,
+        depth: usize,
+        is_lossy: bool,
+        json: &mut Vec<u8>,
+    ) -> Result<(), Error> {
         self.note_blind_read();
         let written = match self.token().filter(|_| depth <= MAX_FIELDS_DEPTH) {
             None | Some(Token::End) => return Err(damaged()),
             Some(Token::Null) => serde_json::to_writer(json, &()),
             Some(Token::Bool(value)) => serde_json::to_writer(json, &value),
             Some(Token::Integer(value)) => serde_json::to_writer(json, &value),
+            Some(Token::Float(value)) if is_lossy && !value.is_finite() => {
+                serde_json::to_writer(json, &value.to_string())
+            }
+            Some(Token::Text(text)) if is_lossy => {
+                serde_json::to_writer(json, &String::from_utf8_lossy(text))
+            }
             Some(Token::Float(value)) => serde_json::to_writer(json, &finite(value)?),
             Some(Token::Text(text)) => serde_json::to_writer(json, utf8(text)?),
             Some(Token::Bytes(bytes)) => serde_json::to_writer(json, bytes),
@@ -194,7 +238,7 @@ impl<'a> Fields<'a> {
                 json.push(open);
                 while !self.take_end() {
                     json.extend((items > 0).then_some([b',', colon][items % 2]));
-                    self.write_json(depth + 1, json)?;
+                    self.write_json(depth + 1, is_lossy, json)?;
                     items += 1;
                 }
                 json.push(close);

@@ -9,7 +9,9 @@ use std::cell::Cell;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{BRANCH, END, FIELDS_MAGIC, Fields, OBJECT, ONLY_RECORD, TRUE, Token, put_string};
+use super::{
+    BRANCH, END, FIELDS_MAGIC, FLOAT, Fields, OBJECT, ONLY_RECORD, SINGLE, TRUE, Token, put_string,
+};
 use crate::Rejection;
 
 /// Each takes up to two more parses of the event.
@@ -104,18 +106,21 @@ impl<'a> Fields<'a> {
         None
     }
 
-    /// A decoded event without its unions' notes, which depend on more than its own values.
+    /// A decoded event without the notes on its unions and floats, which depend on more than its own values.
     pub(crate) fn without_notes(event: &[u8]) -> Cow<'_, [u8]> {
         let Some(mut rest) = Fields::of(event) else { return event.into() };
         let (mut plain, mut uncopied) = (Vec::new(), event);
         while let start = rest.0
             && rest.token().is_some()
         {
-            if let [ONLY_RECORD | BRANCH, ..] = start {
-                plain.extend_from_slice(&uncopied[..uncopied.len() - start.len()]);
-                plain.push(OBJECT);
-                uncopied = rest.0;
-            }
+            let (tag, after) = match start {
+                [ONLY_RECORD | BRANCH, ..] => (OBJECT, rest.0),
+                [SINGLE, after @ ..] => (FLOAT, after),
+                _ => continue,
+            };
+            plain.extend_from_slice(&uncopied[..uncopied.len() - start.len()]);
+            plain.push(tag);
+            uncopied = after;
         }
         if plain.is_empty() { event.into() } else { [&plain, uncopied].concat().into() }
     }

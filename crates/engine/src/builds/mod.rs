@@ -123,6 +123,11 @@ impl Builds {
         self.candidacy.agreed.1
     }
 
+    /// Whether some replica of each other shard has spoken lately.
+    pub fn hears_every_shard(&self, now: Duration) -> bool {
+        self.roster.is_in_every_other_shard(now, |_| true)
+    }
+
     /// Whether a replica of this pedigree is in the same state as this one in every epoch.
     fn trusts(&self, Pedigree { build, since }: Pedigree) -> bool {
         let (from, through) = self.candidacy.agreed;

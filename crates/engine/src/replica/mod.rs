@@ -65,6 +65,7 @@ pub struct Replica {
     /// Whether the publisher is full.
     backlog: bool,
     log_is_full: bool,
+    log_is_reached: bool,
     /// Since when new events have waited for a checkpoint.
     full_since: Option<Duration>,
     /// For how long they have, since the last epoch was done.
@@ -138,6 +139,7 @@ impl Replica {
             ends_configuration: false,
             backlog: false,
             log_is_full: false,
+            log_is_reached: true,
             full_since: None,
             held_back: Duration::ZERO,
             tell_progress_at: now,
@@ -417,6 +419,7 @@ impl Replica {
             is_full: unsaved_bytes > most,
             is_nearly_full: unsaved_bytes > most - most / 4,
             log_is_full: self.log_is_full,
+            is_connected: self.log_is_reached && context.builds.hears_every_shard(context.now),
             backpressure_on_reads: self.log_is_full
                 || unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),

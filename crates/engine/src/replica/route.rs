@@ -140,6 +140,7 @@ impl Replica {
             }
             Input::Backlog(backlog) => self.backlog = backlog,
             Input::LogIsFull(is_full) => self.log_is_full = is_full,
+            Input::LogIsReached(is_reached) => self.log_is_reached = is_reached,
             Input::LogEndsAt(last) => self.lanes.iter_mut().for_each(|it| it.ends_at = Some(last)),
             Input::Stop(stop) => self.stop(stop),
         }

@@ -22,13 +22,9 @@ pub(crate) struct EventDecoder<'b> {
 
 impl<'b> EventDecoder<'b> {
     pub fn new(batch: &'b Batch) -> EventDecoder<'b> {
-        EventDecoder {
-            batch,
-            last: None,
-            decoder: Decoder::default(),
-            uses_registry: false,
-            run_bytes: 0,
-        }
+        let mut decoder = Decoder::default();
+        decoder.rules = batch.rules;
+        EventDecoder { batch, last: None, decoder, uses_registry: false, run_bytes: 0 }
     }
 
     pub fn begin_run(&mut self, uses_registry: bool) {

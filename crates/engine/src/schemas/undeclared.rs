@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_formats::{Decoder, Schema, schema_id};
+use ledgerline_formats::{Decoder, Rules, Schema, schema_id};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put};
 
@@ -30,11 +30,12 @@ impl ReceivedSchemas {
     pub fn decode<'a>(
         &'a mut self,
         (lane, sent): (LaneId, Option<&[u8]>),
-        record: &'a [u8],
+        (record, rules): (&'a [u8], Rules),
     ) -> Result<&'a [u8], Malformed> {
         let failure = Malformed("an event that was decoded once cannot be decoded again");
         let Some(id) = schema_id(record) else { return Err(failure) };
         self.schemas.extend(sent.and_then(Schema::from_stored).map(|it| ((lane, id), it)));
+        self.decoder.rules = rules;
         let schema = self.schemas.get(&(lane, id));
         schema.and_then(|schema| self.decoder.decode(schema, record).ok()).ok_or(failure)
     }

@@ -128,6 +128,7 @@ fn make_answers(
                 let (writes, frame) = capture::split(frame)?;
                 let outcome =
                     OutcomeFrame(frame).read().ok_or(Malformed("an outcome is damaged"))?;
+                let id = id.or_else(|| OutcomeFrame(frame).id());
                 let event = events.as_mut().map(read_event).transpose()?;
                 members.clear();
                 outcome.write_members(&mut members);

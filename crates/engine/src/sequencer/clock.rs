@@ -8,6 +8,9 @@
 //! Batches are still cut during a stall, as several epochs may be in flight. So the time gets no
 //! more than one step ahead of the last epoch that has finished, however many batches there are.
 //! Epochs that finish while the lane takes no events, as for checkpoints or reads, end no stall.
+//!
+//! That step would use up a short lifetime. So the clock by which rows expire also stops as soon as
+//! its replica [notices an outage](Outages), and leaves out any span for which that replica was paused.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +22,46 @@ use ledgerline_protocol::batch::LONGEST_STEP;
 /// If any table expires, even an idle ledger has a checkpoint this often.
 pub(crate) const IDLE_STEP: Duration = Duration::from_secs(30);
 
+/// An epoch that has made no headway for this long is held up by an outage.
+const LONGEST_EPOCH: Duration = Duration::from_secs(1);
+/// A replica that has missed this many of its own reports of progress was paused.
+const MISSED_IN_A_PAUSE: u32 = 2;
+
+/// What a replica has seen of outages. It needs no epoch to see one, since an idle ledger has none.
+pub(crate) struct Outages {
+    longest_sleep: Duration,
+    /// Whether the lane takes events, and the order log and every shard are within reach.
+    is_available: bool,
+    /// The last epoch that is done while later ones are not, and since when.
+    waiting: Option<(Epoch, Duration)>,
+}
+
+impl Outages {
+    /// For a replica that wakes at least this often.
+    pub fn new(progress_interval: Duration) -> Outages {
+        let longest_sleep = progress_interval * MISSED_IN_A_PAUSE;
+        Outages { longest_sleep, is_available: true, waiting: None }
+    }
+
+    /// For how much of a span the ledger was running, by what was known at its start.
+    fn running_time(&self, from: Duration, to: Duration) -> Duration {
+        let end = self.waiting.map_or(to, |(_, since)| to.min(since + LONGEST_EPOCH));
+        match self.is_available {
+            true => end.saturating_sub(from).min(self.longest_sleep),
+            false => Duration::ZERO,
+        }
+    }
+
+    fn is_under_way(&self, now: Duration) -> bool {
+        !self.is_available || self.waiting.is_some_and(|(_, since)| since + LONGEST_EPOCH <= now)
+    }
+}
+
 pub(crate) struct Clock {
+    /// Only the clock by which rows expire looks out for these.
+    outages: Option<Outages>,
+    /// How much time those have taken since the last checkpoint was ordered.
+    left_out: Duration,
     time: Duration,
     /// The replica's own clock at that time.
     at: Duration,
@@ -40,6 +82,8 @@ impl Clock {
     pub fn resuming(time: LedgerTime, now: Duration) -> Clock {
         let (finished, unfinished) = (time, VecDeque::new());
         Clock {
+            outages: None,
+            left_out: Duration::ZERO,
             time: Duration::from_millis(time.0),
             at: now,
             finished,
@@ -48,6 +92,32 @@ impl Clock {
             takes_events: true,
             unfinished,
         }
+    }
+
+    pub fn stopping_in(self, outages: Option<Outages>) -> Clock {
+        Clock { outages, ..self }
+    }
+
+    /// Call this after a [step](Self::step). `waits_after` is the last done epoch, if a later one has begun.
+    pub fn handle_health(&mut self, is_available: bool, waits_after: Option<Epoch>) {
+        let Some(outages) = &mut self.outages else { return };
+        outages.is_available = is_available;
+        if outages.waiting.map(|(done, _)| done) != waits_after {
+            outages.waiting = waits_after.map(|done| (done, self.at));
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.outages.as_ref().is_some_and(|outages| outages.is_under_way(self.at))
+    }
+
+    pub fn handle_checkpoint(&mut self) {
+        self.left_out = Duration::ZERO;
+    }
+
+    /// How long after the last checkpoint an idle ledger's time has moved by a whole [`IDLE_STEP`].
+    pub fn idle_interval(&self) -> Duration {
+        IDLE_STEP + self.left_out
     }
 
     /// Goes on from a batch that another process cut.
@@ -73,7 +143,12 @@ impl Clock {
 
     /// The time for a batch that is cut now.
     pub fn step(&mut self, now: Duration) -> LedgerTime {
-        let passed = now.saturating_sub(self.at);
+        let mut passed = now.saturating_sub(self.at);
+        if let Some(outages) = &self.outages {
+            let running = outages.running_time(self.at, now);
+            self.left_out += passed - running;
+            passed = running;
+        }
         if self.takes_events {
             self.worked = (self.worked + passed).min(LONGEST_STEP);
         }

@@ -17,7 +17,7 @@ use ledgerline_protocol::{Epoch, Hold, LaneId, LaneState, Message};
 
 use crate::context::Context;
 use crate::posted::request_keys::KeyTable;
-use crate::sequencer::clock::{Clock, IDLE_STEP};
+use crate::sequencer::clock::{Clock, Outages};
 use crate::sequencer::head::Head;
 use crate::sequencer::intake::{Intake, Intakes, MOST_READS, Ordered, Room, Turn, work_of};
 use crate::sequencer::leadership::Leadership;
@@ -63,6 +63,8 @@ pub(crate) struct Pace {
     pub is_nearly_full: bool,
     /// The order log has room only for the batches that are under way, and for checkpoints.
     pub log_is_full: bool,
+    /// This replica reaches the order log, and hears from every shard.
+    pub is_connected: bool,
     /// No reads either, as their rows and payloads are kept too.
     pub backpressure_on_reads: bool,
     /// The time to leave between two epochs.
@@ -118,12 +120,15 @@ struct UnderWay {
 
 impl Sequencer {
     pub(crate) fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Sequencer {
+        let expires_rows =
+            state.lane == LaneId(0) && context.setup.application.expiring_tables().next().is_some();
+        let outages = expires_rows.then(|| Outages::new(context.settings().progress_interval));
         Sequencer {
             intakes: Intakes::new(state, keys, context),
             receipted: context.done,
             lane: state.lane,
             leadership: Leadership::new(state.lane, context),
-            clock: Clock::resuming(state.time, context.now),
+            clock: Clock::resuming(state.time, context.now).stopping_in(outages),
             under_way: VecDeque::new(),
             appended_at: context.now,
             doublings: 0,
@@ -187,6 +192,7 @@ impl Sequencer {
         self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica, context);
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
+            self.clock.handle_checkpoint();
         }
         let bytes: usize = batch.runs.iter().map(|run| run.bytes()).sum();
         let had_room =
@@ -207,7 +213,9 @@ impl Sequencer {
             == (context.setup.configuration, self.lane)
             && head.epoch <= header.epoch.plus(context.epochs_in_flight())
             // The head's own time stands still while the log does.
-            && self.clock.step(context.now) <= header.time.plus(ADOPTED_PATIENCE);
+            && self.clock.step(context.now) <= header.time.plus(ADOPTED_PATIENCE)
+            // A stopped clock cannot tell how old the batch is.
+            && !self.clock.is_stopped();
         if is_current && self.leadership.has_beaten_unheard(header.leading_replica, context) {
             let Intakes { produced, shares, .. } = &mut self.intakes;
             produced.adopt(self.lane, batch.produced(), shares, context);
@@ -218,6 +226,8 @@ impl Sequencer {
         self.deadline = Duration::MAX;
         let takes_events = self.turn(head, pace, context).takes_events;
         self.clock.handle_finished(pace.finished, takes_events, context.now);
+        let waits_after = (context.begun > context.done).then_some(context.done);
+        self.clock.handle_health(takes_events && pace.is_connected, waits_after);
         self.intakes.posts.grace.keep_time(head.epoch, pace.finished, context.now);
         self.intakes.all_mut().into_iter().for_each(|it| it.advance(context));
         if head.at_end && context.builds.is_named() {
@@ -441,7 +451,8 @@ impl Sequencer {
             Some(context.now)
         } else {
             let usual = (epoch > last.next()).then_some(context.settings().checkpoint_interval);
-            let idle = context.setup.application.expiring_tables().next().map(|_| IDLE_STEP);
+            let expires_rows = context.setup.application.expiring_tables().next().is_some();
+            let idle = expires_rows.then(|| self.clock.idle_interval());
             let full = pace.log_is_full.then_some(CHECKPOINTS_WHILE_FULL);
             usual.into_iter().chain(idle).chain(full).min().map(|interval| last_at + interval)
         }

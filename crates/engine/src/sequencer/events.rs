@@ -276,7 +276,9 @@ pub(crate) fn declare_again(
     let payload = match form {
         Form::Plain => EventPayload::Value(value),
         Form::Firing => EventPayload::Firing(value),
-        Form::Encoded => EventPayload::Value(schemas.decode((lane, schema), value)?),
+        Form::Encoded => {
+            EventPayload::Value(schemas.decode((lane, schema), (value, declaration.rules))?)
+        }
     };
     setup.application.declare_record(stream, (metadata, payload), declaration);
     if declaration.rejection().is_some() {

@@ -1,6 +1,6 @@
 //! From Avro's bytes to tokens.
 
-use ledgerline_api::erased::{open_branch, open_only_record};
+use ledgerline_api::erased::{open_branch, open_only_record, write_single};
 use ledgerline_api::{Timestamp, Token, Uuid};
 
 use super::{Branch, Field, Schema, Type, TypeId, Unit};
@@ -78,7 +78,7 @@ impl<'a> Reader<'a> {
                 _ => return Err(OUT_OF_RANGE),
             },
             Type::Float => {
-                Token::Float(f32::from_le_bytes(self.input.fixed()?).into()).write(self.out)
+                write_single(f32::from_le_bytes(self.input.fixed()?), self.rules, self.out)
             }
             Type::Double => Token::Float(f64::from_le_bytes(self.input.fixed()?)).write(self.out),
             Type::Bytes(fixed) => Token::Bytes(self.bytes(fixed)?).write(self.out),

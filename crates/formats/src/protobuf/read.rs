@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use ledgerline_api::erased::without_exponent;
+use ledgerline_api::erased::{without_exponent, write_single};
 use ledgerline_api::{Fields, Timestamp, Token};
 
 use super::{DELIMITED, FIXED_32, FIXED_64, Field, Kind, Meaning, Message, Schema, Shape, VARINT};
@@ -264,7 +264,7 @@ impl<'a> Reader<'a> {
     fn rarer_scalar(&mut self, kind: Kind, bits: u64) {
         let token = match kind {
             Kind::Double => Token::Float(f64::from_bits(bits)),
-            Kind::Float => Token::Float(f32::from_bits(bits as u32).into()),
+            Kind::Float => return write_single(f32::from_bits(bits as u32), self.rules, self.out),
             Kind::Bool => Token::Bool(bits != 0),
             Kind::Enum(id) => {
                 let values = self.schema.enums.get(id).map_or(&[][..], Vec::as_slice);

@@ -127,6 +127,28 @@ fn record_of(fields: Value) -> Schema {
 }
 
 #[test]
+fn a_float_arrives_with_the_digits_that_it_prints() {
+    let avro = record_of(json!([{"name": "x", "type": "float"}]));
+    let protobuf = compile(Protobuf, &["syntax = \"proto3\"; message M { float x = 1; }"]).unwrap();
+    for (schema, head) in [(avro, &[][..]), (protobuf, &[0, 0x0d])] {
+        let record = |value: f32| framed(&[head, &value.to_le_bytes()].concat());
+        assert_eq!(read(&schema, &record(19.99)), Ok(json!({"x": 19.99})));
+        // Its digits, read as a double, are nearer to the next float.
+        for value in [7.038_531e-26, f32::MAX, f32::MIN_POSITIVE] {
+            assert_eq!(
+                read(&schema, &record(value)),
+                Ok(BTreeMap::from([("x".to_owned(), value)]))
+            );
+        }
+        let mut replay = Decoder::default();
+        replay.rules = ledgerline_formats::Rules::Third;
+        let sent = record(19.99);
+        let replayed = Fields::of(replay.decode(&schema, &sent).unwrap()).unwrap().to_json();
+        assert_eq!(replayed.unwrap(), br#"{"x":19.989999771118164}"#);
+    }
+}
+
+#[test]
 fn every_type_is_read_as_confluents_client_wrote_it() {
     for (name, expected) in [
         ("avro", full()),

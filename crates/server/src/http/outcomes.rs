@@ -44,8 +44,14 @@ pub(super) async fn read_outcome(
              on its way may still run"
         ))
     };
-    let found = api.gateway.read(&[outcomes.key(&id).ok_or_else(unknown)?]).await?;
-    let json = outcomes.to_json(&id, found.rows[0].as_ref().ok_or_else(unknown)?);
+    let (ids, keys): (Vec<_>, Vec<_>) = outcomes.keys_for(&id).into_iter().unzip();
+    if keys.is_empty() {
+        return Err(unknown());
+    }
+    let found = api.gateway.read(&keys).await?;
+    let first = ids.iter().zip(&found.rows).find_map(|(id, row)| Some((id, row.as_ref()?)));
+    let (id, row) = first.ok_or_else(unknown)?;
+    let json = outcomes.to_json(id, row);
     let json =
         json.ok_or_else(|| Kind::Internal.because("the stored outcome can't be read"))? + "\n";
     api.reads.check(&api.reads.allow(&mut room, OUTCOME_BYTES), json.len())?;

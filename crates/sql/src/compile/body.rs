@@ -384,6 +384,9 @@ impl Translator<'_> {
         let name = names.clone().name()?;
         if self.variable(&name).is_some_and(|variable| variable.ty.is_none()) {
             names.take_count(1);
+            if self.catalog.is_new {
+                shape.check_field_names()?;
+            }
             if matches!(query.list, List::Whole) {
                 query.list = List::Items(
                     shape.positions.iter().map(|&column| Expr::Member(query.row, column)).collect(),

@@ -90,7 +90,12 @@ impl<'c> Translator<'c> {
         let arguments = callee.parameters.iter().zip(&written).map(|(parameter, &argument)| {
             let column = &parameter.column;
             match (argument, &column.default) {
-                (None, Some(default)) if !parameter.is_output => self.catalog.copy(default),
+                (None, Some(default)) if !parameter.is_output => {
+                    if self.catalog.is_new {
+                        self.reach(parameter.default_depth)?;
+                    }
+                    self.catalog.copy(default)
+                }
                 _ if !parameter.is_input => Ok(Expr::NULL),
                 _ => {
                     self.coerced(required(argument, &column.name)?, &column.ty, Coercion::Implicit)

@@ -6,6 +6,7 @@ mod builtins;
 mod calls;
 mod conversions;
 mod expressions;
+mod item_names;
 mod known;
 mod names;
 mod operators;
@@ -40,13 +41,23 @@ const STACK_BYTES: usize = 128 << 20;
 
 /// Compiles an application, or says what is wrong with its first bad statement.
 pub fn compile(text: &str) -> Result<Program, Diagnostic> {
+    compile_as(text, true)
+}
+
+/// Compiles a text that a ledger runs already, though a new one like it may be refused by now.
+pub(crate) fn compile_stored(text: &str) -> Compiled<Program> {
+    compile_as(text, false)
+}
+
+fn compile_as(text: &str, is_new: bool) -> Compiled<Program> {
     if text.len() > MAX_FILE_BYTES {
         return Err(mistake!(Unsupported, "shorten the file to 1 MiB").at(1));
     }
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     std::thread::scope(|threads| {
         let compiler = std::thread::Builder::new().stack_size(STACK_BYTES);
-        let compiler = compiler.spawn_scoped(threads, || Catalog::default().load(text));
+        let compiler = compiler
+            .spawn_scoped(threads, move || Catalog { is_new, ..Catalog::default() }.load(text));
         let ended = compiler.expect("the system can start a thread").join();
         ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
@@ -55,6 +66,8 @@ pub fn compile(text: &str) -> Result<Program, Diagnostic> {
 /// All that the file has defined so far.
 #[derive(Default)]
 struct Catalog {
+    /// Whether no ledger runs the text yet. That may only refuse more, and never changes the program.
+    is_new: bool,
     program: Program,
     types: HashMap<String, Type>,
     tables: HashMap<String, usize>,

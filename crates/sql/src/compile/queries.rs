@@ -6,12 +6,12 @@ use std::sync::Arc;
 use pg_query::protobuf as pg;
 use pg_query::{Node, NodeEnum};
 
-use super::builtins;
 use super::conversions::Coercion;
 use super::expressions::record;
 use super::scope::{Place, Translator, Typed};
 use super::syntax::{integer_literal, is_plain, nodes, present, relation_name, unqualified, words};
-use crate::code::{Access, Aggregate, Comparison, Expr, List, Query, Width};
+use super::{builtins, item_names};
+use crate::code::{Access, Aggregate, Comparison, Conversion, Expr, List, Query, Width};
 use crate::diagnostic::{Compiled, refuse};
 use crate::{Column, Composite, Kind, TableSchema, Type};
 
@@ -21,6 +21,8 @@ pub(super) struct Shape {
     /// Where each is in the row that the list makes, and how wide that is.
     pub positions: Vec<usize>,
     pub width: usize,
+    /// The items that only PostgreSQL [names](item_names), by their places among the columns.
+    pub unnamed: Vec<(usize, String)>,
 }
 
 /// A statement's table.
@@ -234,6 +236,9 @@ impl<'c> Translator<'c> {
                 && !matches!(query.access, Access::Index(index) if is_unique(index))
             {
                 query.descending = direction(subject.schema, &equated, order)?;
+                if self.catalog.is_new {
+                    check_sorted_names(&select.sort_clause, (&query, &shape), subject, &equated)?;
+                }
             }
         }
         self.leave_query();
@@ -285,6 +290,7 @@ impl<'c> Translator<'c> {
         let fields = &subject.schema.row.fields;
         let mut columns = Vec::new();
         let mut exprs = Vec::new();
+        let mut unnamed = Vec::new();
         for item in nodes!(items, ResTarget)? {
             let node = present(&item.val)?;
             let path = if let Some(NodeEnum::ColumnRef(path)) = &node.node {
@@ -312,6 +318,10 @@ impl<'c> Translator<'c> {
                 Some(NodeEnum::FuncCall(call)) => words(&call.funcname)?.pop(),
                 _ => words(path)?.pop(),
             };
+            if item.name.is_empty() && own_name.is_none() {
+                unnamed
+                    .extend(item_names::in_postgres(node).map(|name| (columns.len(), name.into())));
+            }
             columns.push(Column::new(
                 if item.name.is_empty() { own_name.unwrap_or("") } else { &item.name },
                 ty,
@@ -329,8 +339,10 @@ impl<'c> Translator<'c> {
             }
         };
         Ok(match exprs.iter().map(column).collect() {
-            Some(positions) => (List::Whole, Shape { columns, positions, width: fields.len() }),
-            None => (List::Items(exprs), Shape::of(columns)),
+            Some(positions) => {
+                (List::Whole, Shape { columns, positions, width: fields.len(), unnamed })
+            }
+            None => (List::Items(exprs), Shape { unnamed, ..Shape::of(columns) }),
         })
     }
 
@@ -407,8 +419,52 @@ impl<'c> Translator<'c> {
 impl Shape {
     fn of(columns: Arc<Composite>) -> Shape {
         let width = columns.fields.len();
-        Shape { columns, positions: (0..width).collect(), width }
+        Shape { columns, positions: (0..width).collect(), width, unnamed: Vec::new() }
     }
+
+    /// Refuses a list in which PostgreSQL would find another item for a record's field, as it takes the first.
+    pub fn check_field_names(&self) -> Compiled<()> {
+        for (place, name) in &self.unnamed {
+            if self.columns.position(name).is_some_and(|named| named > *place) {
+                refuse!(AmbiguousName, "give the first item an alias, as two are named {name}");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Refuses an `ORDER BY` whose bare name stands for a column here, and for a computed item in PostgreSQL.
+fn check_sorted_names(
+    order: &[Node],
+    (query, shape): (&Query, &Shape),
+    subject: Subject,
+    equated: &[usize],
+) -> Compiled<()> {
+    let List::Items(items) = &query.list else { return Ok(()) };
+    for sorted in nodes!(order, SortBy)? {
+        let Some(NodeEnum::ColumnRef(name)) = &present(&sorted.node)?.node else { continue };
+        let Ok(name) = unqualified(&name.fields) else { continue };
+        let column = subject.schema.row.position(name);
+        let sorts_alike = |mut item: &Expr| {
+            let mut keeps_order = true;
+            while let Expr::Convert(conversion, operand) = item {
+                keeps_order &=
+                    matches!(conversion, Conversion::Numeric(None) | Conversion::Checks(_));
+                item = operand;
+            }
+            matches!(*item, Expr::Member(slot, own) if slot == query.row
+                && Some(own) == column
+                && (keeps_order || equated.contains(&own)))
+        };
+        if shape.unnamed.iter().any(|(place, own)| own == name && !sorts_alike(&items[*place])) {
+            refuse!(
+                NoOrder,
+                "write ORDER BY {}.{name}, as a bare {name} means the list's item, which sorts otherwise",
+                subject.alias
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Whether an `ORDER BY` of the key's remaining columns descends.

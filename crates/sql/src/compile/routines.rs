@@ -21,6 +21,8 @@ pub(super) struct Parameter {
     pub column: Column,
     pub is_input: bool,
     pub is_output: bool,
+    /// How deep its default nests, with the checks of its domain.
+    pub default_depth: usize,
 }
 
 /// A routine, and what its callers need to know.
@@ -100,17 +102,19 @@ impl Catalog {
                 );
             }
             let mut column = Column::new(name, self.signature_type(&parameter.arg_type)?);
+            let mut default_depth = 0;
             match &parameter.defexpr {
                 Some(_) if !is_input => refuse!(Syntax, "give the output {name} no DEFAULT"),
                 Some(default) => {
-                    column.default = Some(Translator::constant(self, default, &column.ty, false)?)
+                    let (default, depth) = Translator::constant(self, default, &column.ty, false)?;
+                    (column.default, default_depth) = (Some(default), depth);
                 }
                 None if parameters.iter().any(|other| other.column.default.is_some()) => {
                     refuse!(Syntax, "move {name} before the parameters that have a DEFAULT")
                 }
                 None => {}
             }
-            parameters.push(Parameter { column, is_input, is_output });
+            parameters.push(Parameter { column, is_input, is_output, default_depth });
         }
         Ok(parameters)
     }

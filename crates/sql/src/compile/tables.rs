@@ -209,7 +209,7 @@ impl Catalog {
                     ConstrType::ConstrDefault if column.default.is_none() => {
                         let default = present(&constraint.raw_expr)?;
                         column.default =
-                            Some(Translator::constant(self, default, &column.ty, true)?);
+                            Some(Translator::constant(self, default, &column.ty, true)?.0);
                     }
                     _ => constraints.push((&**constraint, Some(number))),
                 }
@@ -398,13 +398,13 @@ impl Translator<'_> {
         })
     }
 
-    /// A `DEFAULT`. Its domain is checked when it is used.
+    /// A `DEFAULT`, and how deep it nests. Its domain is checked when it is used.
     pub(super) fn constant(
         catalog: &Catalog,
         node: &Node,
         ty: &Type,
         allows_now: bool,
-    ) -> Compiled<Expr> {
+    ) -> Compiled<(Expr, usize)> {
         let mut translator = Translator::new(catalog, Place::Function);
         let expr = translator.coerced(node, ty, Coercion::Column)?;
         let varies = |expr: &Expr| {
@@ -421,6 +421,6 @@ impl Translator<'_> {
                 "make the DEFAULT a constant that fits its type, or for a column now()"
             );
         }
-        Ok(expr)
+        Ok((expr, translator.deepest))
     }
 }

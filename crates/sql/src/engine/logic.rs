@@ -2,18 +2,20 @@
 //! applies that.
 
 use std::cell::RefCell;
+use std::sync::OnceLock;
 
 use ledgerline_api::erased::{
-    self, Declaring, Ending, EventRows, PackedEvent, StoredKeys, StreamLogic, StreamRunner,
+    self, Declaring, Ending, EventRows, PackedEvent, Rules, StoredKeys, StreamLogic, StreamRunner,
     table_scope,
 };
 use ledgerline_api::{Fields, Keys, Rejection, SourceRecord};
 
+use super::decoded::Shape;
 use super::rows::{EngineRows, LoadedRows, fits_timer};
 use super::stored::append_key;
 use super::{Linked, packed};
 use crate::run::Flat;
-use crate::{Arena, Arguments, Declared, Refusal, Scope, Stream, Value, Verdict};
+use crate::{Arena, Arguments, Declared, Refusal, Scope, Stream, Value, Verdict, json};
 
 thread_local! {
     /// For declaring, with room for one stored key.
@@ -25,6 +27,8 @@ pub(super) struct SqlLogic {
     pub linked: &'static Linked,
     pub stream: &'static Stream,
     pub flat: &'static Flat<'static>,
+    /// It is made for the first event in Avro or Protobuf.
+    pub shape: &'static OnceLock<Shape>,
 }
 
 #[cold]
@@ -46,6 +50,13 @@ impl SqlLogic {
         }
     }
 
+    fn json_of(&self, fields: Fields) -> Result<Vec<u8>, Rejection> {
+        match Rules::current() < Rules::Fourth {
+            true => fields.to_json(),
+            false => self.shape.get_or_init(|| Shape::of_event(self.stream)).json_of(fields),
+        }
+    }
+
     /// An Avro or Protobuf record is read as the JSON that stands for it.
     #[inline(never)]
     fn parse_decoded<'a>(
@@ -54,7 +65,7 @@ impl SqlLogic {
         arena: &'a Arena,
     ) -> Result<Arguments<'a>, Rejection> {
         let parse = |fields: Fields| {
-            let json = arena.keep(&fields.to_json()?);
+            let json = arena.keep(&self.json_of(fields)?);
             self.stream.parse(json, arena).map_err(rejection_of)
         };
         let accepts = |probe: &[u8]| Fields::of(probe).is_some_and(|probe| parse(probe).is_ok());
@@ -140,7 +151,12 @@ impl StreamLogic for SqlLogic {
         WORKSPACE.with_borrow_mut(|(arena, _)| {
             arena.reset();
             let mut bytes = b"sql:".to_vec();
-            let arguments = self.parse(value, arena).ok()?.values;
+            let json = match Fields::of(value) {
+                Some(fields) => arena.keep(&self.json_of(fields).ok()?),
+                None => value,
+            };
+            // The retry of an applied event may meet stricter checks.
+            let arguments = json::read_unchecked(json, &self.stream.inputs, arena)?;
             packed::pack_by_value(&self.stream.inputs, arguments, arena, &mut bytes);
             Some(bytes)
         })
@@ -160,7 +176,7 @@ struct SqlRunner {
 impl StreamRunner for SqlRunner {
     fn apply(&mut self, event: PackedEvent, mut rows: EventRows) -> Result<Ending, Rejection> {
         self.arena.reset();
-        let SqlRunner { logic: SqlLogic { linked, stream, flat }, arena, stored_key } = self;
+        let SqlRunner { logic: SqlLogic { linked, stream, flat, .. }, arena, stored_key } = self;
         let values = packed::unpack(&mut arena.padded(event.bytes), arena).ok_or_else(|| {
             Rejection::new(Rejection::ENCODING_FAILED).with_detail("the event can't be unpacked")
         })?;

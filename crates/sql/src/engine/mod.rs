@@ -3,6 +3,7 @@
 //! Ledgers store those numbers, so whatever the previous version had keeps its own. Then come the new
 //! tables, in the file's order, the new indexes, and each stream's new outcomes and timers.
 
+mod decoded;
 mod logic;
 mod packed;
 mod rows;
@@ -13,11 +14,12 @@ mod versions;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use ledgerline_api::erased::{SqlSource, StreamSchema, TableId};
+use ledgerline_api::erased::{IdType, SqlSource, StreamSchema, TableId};
 use ledgerline_api::{Application, ApplicationBuilder, Timers};
 
 use self::logic::SqlLogic;
 use self::stored::StoredTable;
+use crate::compile::compile_stored;
 use crate::diagnostic::{Compiled, mistake, refuse};
 use crate::run::Flat;
 use crate::{Column, Diagnostic, Kind, Program, compile};
@@ -68,7 +70,7 @@ pub fn application(name: &str, text: &str) -> Result<Application, Diagnostic> {
 pub fn next_version(running: &Application, text: &str) -> Result<Application, Diagnostic> {
     let (earlier, source) = running.sql().zip(running.next_sql(text)).expect("it is in SQL");
     let program = compile(text)?;
-    versions::check_follows(&program, &compile(&earlier.text)?)?;
+    versions::check_follows(&program, &compile_stored(&earlier.text)?)?;
     build(link(running.name(), source, program)?.upgrades(running.clone()))
 }
 
@@ -79,7 +81,9 @@ pub fn next_version(running: &Application, text: &str) -> Result<Application, Di
 pub fn inputs_added_to_ids(later: &str, earlier: &str) -> Result<Vec<String>, Diagnostic> {
     let later = compile(later)?;
     let mut added = Vec::new();
-    for stream in compile(earlier)?.streams.iter().filter(|stream| stream.once_per_id.is_some()) {
+    for stream in
+        compile_stored(earlier)?.streams.iter().filter(|stream| stream.once_per_id.is_some())
+    {
         let Some(kept) = later.stream_named(&stream.name) else { continue };
         let inputs = versions::added_inputs(&later.streams[kept], stream);
         added.extend(inputs.map(|input| format!("{}.{}", stream.name, input.name)));
@@ -96,8 +100,8 @@ pub fn stored_version(name: &str, source: &SqlSource) -> Result<&'static Arc<App
     {
         return Ok(found);
     }
-    let built =
-        compile(&source.text).and_then(|program| build(link(name, source.clone(), program)?));
+    let built = compile_stored(&source.text)
+        .and_then(|program| build(link(name, source.clone(), program)?));
     let built = built.map_err(|mistake| {
         format!("this release refuses the ledger's application `{name}`, at line {mistake}; run the release that stored it")
     })?;
@@ -162,8 +166,10 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
     for stream in numbered(&streams, program.streams.iter().map(|each| (each.name.clone(), each))) {
         let members = Vec::from_iter(stream.inputs.iter().map(|input| &*input.name));
         let flat = Box::leak(Box::new(Flat::of(program, &stream.procedure, &mut budget)));
-        let logic = Arc::new(SqlLogic { linked, stream, flat });
-        let schema = StreamSchema::with_logic(&stream.name, stream.partitions, &members, logic);
+        let logic = Arc::new(SqlLogic { linked, stream, flat, shape: Box::leak(Box::default()) });
+        let is_text = stream.id.is_none_or(|id| matches!(stream.inputs[id].ty.kind, Kind::Text));
+        let inputs = (&members[..], if is_text { IdType::Text } else { IdType::Value });
+        let schema = StreamSchema::with_logic(&stream.name, stream.partitions, inputs, logic);
         builder = builder.erased_stream(schema);
     }
     for table in numbered(&outputs, program.tables.iter().map(|each| (each.row.name.clone(), each)))

@@ -84,13 +84,17 @@ impl StoredTable {
 
     pub fn definition(&'static self, table: &'static TableSchema) -> TableDefinition {
         let columns = self.order.iter().map(|&column| &table.row.fields[column]);
+        let refusers = table.row.fields.iter().filter(|column| refuses_null(&column.ty));
         TableDefinition {
             name: &table.row.name,
             columns: columns.map(|each| column(&each.name, &each.ty, !each.not_null)).collect(),
             key_columns: table.key.len(),
             parent_columns: table.parent_columns,
             fillers: self.others.iter().map(|column| column.filler.clone()).collect(),
-            check: Arc::new(move |key, row| self.check_loaded(table, key, row)),
+            check: Arc::new(move |key, row, unchecked_nulls| {
+                self.check_loaded(table, (key, row), unchecked_nulls)
+            }),
+            null_refusers: refusers.map(|column| &*column.name).collect(),
         }
     }
 
@@ -141,8 +145,8 @@ impl StoredTable {
     fn check_loaded(
         &self,
         table: &'static TableSchema,
-        key: &[u8],
-        others: &[u8],
+        (key, others): (&[u8], &[u8]),
+        unchecked_nulls: &[&str],
     ) -> Result<(), RowError> {
         let arena = Arena::default();
         let broken =
@@ -150,7 +154,8 @@ impl StoredTable {
         let row = read_key(table, key, &arena).and_then(|key| self.read_row((key, others), &arena));
         let row = row.map_err(|stop| broken(None, stop))?;
         for (value, field) in row.iter().zip(&table.row.fields) {
-            check_value(*value, &field.ty, &arena)
+            let checks_null = !unchecked_nulls.contains(&&*field.name);
+            check_value(*value, (&field.ty, checks_null), &arena)
                 .map_err(|stop| broken(Some(&field.name), stop))?;
         }
         run::check(&table.checks, Value::Row(row), &arena).map_err(|stop| broken(None, stop))
@@ -177,10 +182,18 @@ fn column(name: &'static str, ty: &'static Type, nullable: bool) -> erased::Colu
     erased::Column::new(name, kind, nullable)
 }
 
-fn check_value<'a>(value: Value<'a>, ty: &'a Type, arena: &'a Arena) -> Ran<'a, ()> {
+fn refuses_null(ty: &Type) -> bool {
+    let ty = if let Kind::Array(element) = &ty.kind { element } else { ty };
+    check_value(Value::Null, (ty, true), &Arena::default()).is_err()
+}
+
+fn check_value<'a>(
+    value: Value<'a>,
+    (ty, checks_null): (&'a Type, bool),
+    arena: &'a Arena,
+) -> Ran<'a, ()> {
     match (value, &ty.kind) {
-        // As in PostgreSQL, a field that was never assigned is NULL, and may be stored, whatever its domain.
-        (Value::Null, _) => return Ok(()),
+        (Value::Null, _) if !checks_null => return Ok(()),
         (Value::Int(value), Kind::Integer) if i32::try_from(value).is_err() => {
             return Err(Stop("the range of integer"));
         }
@@ -195,11 +208,14 @@ fn check_value<'a>(value: Value<'a>, ty: &'a Type, arena: &'a Arena) -> Ran<'a, 
             return Err(Stop("the range of years, 1 to 9999"));
         }
         (Value::Array(elements), Kind::Array(element)) => {
-            elements.iter().try_for_each(|value| check_value(*value, element, arena))?;
+            elements
+                .iter()
+                .try_for_each(|value| check_value(*value, (element, checks_null), arena))?;
         }
         (Value::Row(values), Kind::Row(composite)) => {
+            // As in PostgreSQL, a field that was never assigned is NULL, and may be stored, whatever its domain.
             let mut fields = values.iter().zip(&composite.fields);
-            fields.try_for_each(|(value, field)| check_value(*value, &field.ty, arena))?;
+            fields.try_for_each(|(value, field)| check_value(*value, (&field.ty, false), arena))?;
         }
         _ => {}
     }

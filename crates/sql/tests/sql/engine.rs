@@ -10,7 +10,7 @@ use crate::applications::vectors;
 use crate::memory::MemoryLedger;
 use crate::{BANK, TALLYWAY};
 
-fn harness(text: &str) -> Harness {
+pub fn harness(text: &str) -> Harness {
     Harness::new(application("test", text).unwrap_or_else(|mistake| panic!("{mistake}\n{text}")))
 }
 
@@ -130,11 +130,60 @@ fn a_repeat_is_compared_by_value() {
     for same in [r#","amount":"10.00""#, r#","amount":10.0,"unread":true"#] {
         assert_eq!(hold("h", same), json!({"id": "h", "status": "applied", "repeat": true}));
     }
-    let reused = |id| json!({"id": id, "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true});
-    assert_eq!(hold("h", r#","amount":1"#), reused("h"));
+    let reused = |id, fate| {
+        let detail = format!("the first event with this id was {fate}");
+        json!({"id": id, "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true, "detail": detail})
+    };
+    assert_eq!(hold("h", r#","amount":1"#), reused("h", "applied"));
     // For a Rust application, zero and absent are alike.
     assert_eq!(hold("none", "")["reason"], "not_null_violation");
-    assert_eq!(hold("none", r#","amount":0"#), reused("none"));
+    assert_eq!(hold("none", r#","amount":0"#), reused("none", "rejected as not_null_violation"));
+}
+
+fn with_id_of(id_type: &str, assertion: &str) -> Harness {
+    harness(&format!(
+        "CREATE PROCEDURE pay(_id {id_type}, _amount bigint) LANGUAGE plpgsql AS $$ BEGIN {assertion} END $$;
+         CALL ledgerline.stream('pay', once_per_id => '1 hour');"
+    ))
+}
+
+#[test]
+fn an_id_is_looked_up_by_its_type() {
+    let uuid = "51817D42-937F-49AD-9E79-551A6D606C81";
+    for (id_type, sent, asked, is_found) in [
+        ("uuid", json!(uuid), uuid, true),
+        ("uuid", json!(uuid.to_lowercase()), uuid, true),
+        ("bigint", json!(7), "007", true),
+        ("text", json!(uuid), uuid, true),
+        ("text", json!(uuid.to_lowercase()), uuid, false),
+        ("text", json!("7"), "007", false),
+    ] {
+        let mut ledger = with_id_of(id_type, "NULL;");
+        let first = ledger.send("pay", json!({"id": sent, "amount": 1}).to_string());
+        assert_eq!(ledger.outcome("pay", asked), is_found.then_some(first), "{id_type} {asked}");
+    }
+}
+
+#[test]
+fn a_retry_gets_its_first_outcome_though_a_stricter_file_would_refuse_it() {
+    let event = |amount: i64, attempt: i64| {
+        let id = "51817D42-937F-49AD-9E79-551A6D606C81";
+        json!({"id": id, "amount": amount, "attempt": attempt}).to_string()
+    };
+    let mut lenient = with_id_of("uuid", "NULL;");
+    let mut repeat = lenient.send("pay", event(500, 1));
+    repeat["repeat"] = true.into();
+    let mut strict = with_id_of("uuid", "ASSERT _amount <= 100, 'too much';");
+    let malformed = json!({"status": "rejected", "reason": "malformed", "detail": "too much"});
+    assert_eq!(strict.send("pay", event(500, 1)), malformed);
+    strict.load_csv("pay_outcomes", &lenient.to_csv("pay_outcomes")).unwrap();
+    assert_eq!(
+        [1, 2].map(|attempt| strict.send("pay", event(500, attempt))),
+        [repeat.clone(), repeat]
+    );
+    let other = strict.send("pay", event(501, 1));
+    assert_eq!(other["reason"], "malformed");
+    assert!(other["detail"].as_str().unwrap().ends_with("was applied"), "{other}");
 }
 
 #[test]
@@ -361,9 +410,13 @@ fn a_field_that_was_never_assigned_loads_whatever_its_domain_says() {
         CALL ledgerline.stream('p');";
     let mut first = harness(text);
     assert_eq!(first.send("p", "{}")["status"], "applied");
-    let mut second = harness(text);
-    second.load_csv("t", &first.to_csv("t")).unwrap();
-    assert_eq!(second.to_csv("t"), first.to_csv("t"));
+    let (version, csv) = (application("test", text).unwrap(), first.to_csv("t"));
+    let table = version.tables()[0].for_export_of(&version.tables()[0]);
+    let (mut key, mut row, mut fields) = (Vec::new(), Vec::new(), Vec::new());
+    let line = csv.lines().nth(1).unwrap();
+    table.encode_text(line.split(','), &mut key, &mut row).unwrap();
+    table.decode(&key, &row, |_, cell| fields.push(cell.to_string())).unwrap();
+    assert_eq!(fields.join(","), line);
 }
 
 #[test]

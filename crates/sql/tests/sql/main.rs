@@ -2,10 +2,13 @@
 
 mod applications;
 mod declaring;
+mod decoded;
 mod engine;
 mod events;
 mod generator;
+mod loading;
 mod memory;
+mod new_files;
 mod postgres;
 mod random;
 mod refusals;

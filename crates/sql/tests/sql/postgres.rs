@@ -84,6 +84,13 @@ impl Postgres {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// Whether a script runs without an error. Nothing of it is kept.
+    pub fn accepts(&self, script: &str) -> bool {
+        fs::write(self.0.path().join("tried.sql"), format!("BEGIN;\n{script}")).unwrap();
+        let arguments = ["-U", "test", "-v", "ON_ERROR_STOP=1", "-f", "tried.sql", "postgres"];
+        self.command("psql").args(arguments).output().unwrap().status.success()
+    }
+
     /// Each event is a stream's name and its JSON. Counts the results by their first word.
     pub fn compare(&self, text: &str, events: &[(&str, String)]) -> BTreeMap<String, usize> {
         let program = compile(text).unwrap_or_else(|mistake| {

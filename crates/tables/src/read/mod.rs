@@ -8,6 +8,7 @@ mod columns;
 mod csv;
 mod fields;
 pub(crate) mod folder;
+mod legacy_calendar;
 mod parquet;
 mod parquet_column;
 mod parquet_field;

@@ -10,9 +10,9 @@ use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use serde::Deserialize;
 
-use super::Part;
 use super::columns::{self, Source};
 use super::parquet_field::Field;
+use super::{Part, legacy_calendar};
 use crate::parquet_writer::EXPORT_LABEL;
 
 /// A row may have 64 KiB, however little of the file it takes.
@@ -37,6 +37,7 @@ pub(super) struct ParquetFile<'a> {
     sources: Vec<Source<'a>>,
     /// It counts as the column after the file's last.
     range: Option<(usize, RangeIndex)>,
+    has_legacy_calendar: bool,
 }
 
 /// pandas saves an index of evenly spaced integers as no column, but as this in a label.
@@ -124,7 +125,8 @@ impl<'a> ParquetFile<'a> {
         }
         // No checksum covers the footer, so its counts are checked against each other.
         ensure!(u64::try_from(about.num_rows()) == Ok(rows), "{path}: {MISCOUNTED}");
-        Ok((ParquetFile { part, table, sources, range }, groups))
+        let has_legacy_calendar = legacy_calendar::is_used_by(about);
+        Ok((ParquetFile { part, table, sources, range, has_legacy_calendar }, groups))
     }
 
     /// Visits each row's number, stored key and stored value.
@@ -193,6 +195,12 @@ impl<'a> ParquetFile<'a> {
                 }
                 if cells.len() != rows {
                     return Err(part.mistake(start, Some(column.name), MISCOUNTED));
+                }
+                if self.has_legacy_calendar
+                    && let Some(row) = cells.iter().position(|cell| legacy_calendar::affects(*cell))
+                {
+                    let number = start + row as u64;
+                    return Err(part.mistake(number, Some(column.name), legacy_calendar::REFUSAL));
                 }
                 columns.push(cells);
             }

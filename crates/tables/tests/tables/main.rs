@@ -1,6 +1,7 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
 mod array_keys;
+mod legacy_calendar;
 #[cfg(target_os = "linux")]
 mod memory;
 mod merged_meanwhile;

@@ -142,3 +142,20 @@ fn a_version_loads_the_export_of_one_that_its_binary_has_dropped() {
         assert!(load(version::<u64, WithoutDefault>(2, "t")).unwrap_err().contains("`fee`"));
     }
 }
+
+#[test]
+fn a_row_that_fitted_before_a_column_was_added_is_exported_and_loads_again() {
+    #[derive(Serialize, Deserialize)]
+    struct Wider {
+        value: String,
+        #[serde(default)]
+        fee: u64,
+    }
+    let longest = "x".repeat(ledgerline_api::erased::MAX_ROW_BYTES - 3);
+    let csv = |fee| format!("id,value,fee\n1,{longest},{fee}\n");
+    let both = || (version::<u64, Wider>(2, "t"), version::<u64, Wider>(2, "t"));
+    for format in [Format::Csv, Format::Parquet] {
+        assert!(reload(both(), &csv(0), format) == Ok(csv(0)));
+        assert!(reload(both(), &csv(1), format).unwrap_err().contains("the limit is"));
+    }
+}

@@ -121,6 +121,7 @@ fn describe_input(input: &Input) -> String {
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
         Input::LogIsFull(is_full) => format!("LogIsFull {is_full}"),
+        Input::LogIsReached(is_reached) => format!("LogIsReached {is_reached}"),
         Input::LogEndsAt(last) => format!("LogEndsAt {last}"),
         Input::Format(format) => format!("Format: {format}"),
         Input::Stop(stop) => format!("Stop: {stop}"),

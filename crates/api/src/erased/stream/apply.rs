@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use super::declare::REJECTED;
+use super::declare::{GUESSED, REJECTED};
 use super::{
     EventRows, PackedEvent, PreparedEvent, StreamLogic, StreamRunner, StreamSchema, not_unpacked,
 };
+use crate::erased::likeness::Probe;
 use crate::erased::once::{self, Arrival, Undeclarable};
 use crate::erased::timers::{CalendarTime, Trigger};
 use crate::erased::{LookUps, Outcome, OutcomeFrame, StreamId, TableSchema, table_of};
@@ -13,6 +14,7 @@ use crate::key_set::KeySet;
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::packed::{PackedKeys, Tail};
 use crate::reach::{Reach, ScopedRows};
+use crate::rules::Rules;
 use crate::writes::Writes;
 use crate::{Rejection, Transaction, outcome, panics};
 
@@ -181,14 +183,24 @@ impl StreamSchema {
     #[inline(always)]
     fn settle_once(&self, event: &Tail, work: &mut Work, decide: impl FnOnce(&mut Work)) {
         let index = self.outcomes.and_then(|outcomes| work.keys.first_of(outcomes.0));
+        if index.is_some_and(|index| work.keys.access(index) == GUESSED) {
+            return self.settle_unparsed(event, work);
+        }
         let is_undeclared = |index| work.keys.access(index) == REJECTED;
         let failed = index.is_some_and(is_undeclared).then(|| Undeclarable::read(event.bytes));
         let byte_digests =
             &|| failed.map_or_else(|| [once::digest(event.bytes); 2], Undeclarable::digests);
+        let accepts = &|fields: &[u8]| {
+            let parses = || panics::contain(|| self.logic.check(fields).is_ok());
+            event.rules.govern(|| panics::quietly(parses)).unwrap_or(false)
+        };
+        let may_probe = self.can_be_probed && failed.is_none() && event.rules >= Rules::Fourth;
         let arrival = || Arrival {
             byte_digests,
             likeness: event.likeness,
             reads_key: event.metadata.key.is_some(),
+            rules: event.rules,
+            probe: may_probe.then_some(Probe { event: event.bytes, accepts }),
         };
         let first = index.and_then(|index| work.writes.before(index));
         if let Some(first) = first.filter(|_| !planted!("a-repeat-runs-again")) {
@@ -201,6 +213,23 @@ impl StreamSchema {
         if let Some(index) = index {
             work.writes.put(index, |row| arrival().append_row(OutcomeFrame(&work.outcome), row));
         }
+    }
+
+    /// Gives an event that does not parse the outcome of its first attempt, or else its rejection.
+    #[cold]
+    fn settle_unparsed(&self, event: &Tail, Work { keys, writes, outcome }: &mut Work) {
+        Undeclarable::read(event.bytes).rejection.clone_into(outcome);
+        let arrival = Arrival {
+            byte_digests: &|| [0; 2],
+            likeness: event.likeness,
+            // Whether it would have is not known.
+            reads_key: true,
+            rules: event.rules,
+            probe: None,
+        };
+        let used_ids =
+            (0..keys.len()).filter_map(|index| Some((keys.stored(index), writes.before(index)?)));
+        arrival.write_unparsed(used_ids, &self.read_members, outcome);
     }
 
     /// Calls the application.

@@ -3,6 +3,7 @@
 use std::fmt::{Display, Write};
 
 use super::StreamSchema;
+use crate::erased::ids::IdPlace;
 use crate::erased::likeness::{Likeness, Listed};
 use crate::erased::once::{self, Undeclarable};
 use crate::erased::timers::{Firing, Serial, Trigger};
@@ -20,8 +21,13 @@ const RUNNABLE: Access = Access { reads: true, writes: true };
 /// Likewise, if declaring it has failed. Its rejection is then packed in its place, and counts only
 /// if its id is new.
 pub(super) const REJECTED: Access = Access { reads: false, writes: true };
+/// How an event that does not parse declares the outcome of each id that it may have. It uses none up.
+pub(super) const GUESSED: Access = Access { reads: true, writes: false };
 /// How an event declares the timer that has fired it.
 const FIRED: Access = Access { reads: false, writes: true };
+
+/// Said of an event that does not parse, if its id may be one that the application computes.
+const MAY_HAVE_RUN: &str = "if this is a retry, an earlier attempt may have been applied";
 
 /// What a sequencer learns from an event.
 #[derive(Default)]
@@ -36,6 +42,7 @@ pub struct Declaration {
     keys: KeySet,
     packed: Vec<u8>,
     id: String,
+    is_parsed: bool,
     has_id: bool,
     rejection: Vec<u8>,
     likeness: Vec<u8>,
@@ -90,6 +97,10 @@ impl Declaration {
         self.packed.clear();
         // An id that makes no key is not remembered.
         _ = self.begin_keys((outcomes, firing), REJECTED);
+        self.pack_rejection(firing, digest);
+    }
+
+    fn pack_rejection(&mut self, firing: Option<Firing>, digest: Option<u64>) {
         if self.keys.len() > 0 {
             self.keys.sort();
             self.pack_keys(firing, true, None);
@@ -173,6 +184,7 @@ impl<'a> Declaring<'a, '_> {
         pack: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Rejection> {
         let Declaring { tables, stream, record, firing, out } = self;
+        out.is_parsed = true;
         if let Some(id) = id {
             out.id.clear();
             write!(out.id, "{id}")
@@ -203,7 +215,7 @@ impl StreamSchema {
         out: &mut Declaration,
     ) {
         out.packed.clear();
-        (out.has_id, out.is_deferred) = (false, false);
+        (out.is_parsed, out.has_id, out.is_deferred) = (false, false, false);
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let firing = event.firing();
@@ -228,16 +240,53 @@ impl StreamSchema {
             let value = event.value().filter(|_| out.has_id && !out.digests_rejections);
             repacked = self.outcomes.and(value).map(|value| self.repack(record, value));
             out.defer_rejection((self.outcomes, firing), repacked.as_deref().map(once::digest));
+            if let Some((outcomes, value)) = self.outcomes.zip(event.value())
+                && !(out.is_parsed || out.is_deferred)
+                && value.len() <= MAX_EVENT_BYTES
+                && out.rules >= Rules::Fourth
+            {
+                return self.declare_unparsed(outcomes, (record, value), out);
+            }
         }
         let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
         if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
             match self.logic.sameness(value) {
                 Some(same) => out.add_likeness(value, Some(&same), Listed::Nothing),
                 None => {
-                    let listed = Listed::Members { key: record.key_unseen() };
+                    let may_outline = self.can_be_probed && out.rules >= Rules::Fourth;
+                    let listed = Listed::Members { key: record.key_unseen(), may_outline };
                     out.add_likeness(value, repacked.as_deref(), listed);
                 }
             }
+        }
+    }
+
+    /// Earlier code may have applied an event that no longer parses. So its rejection waits for the outcomes
+    /// of the ids that it may have.
+    #[cold]
+    fn declare_unparsed(
+        &self,
+        outcomes: Outcomes,
+        (record, value): (&SourceRecord, &[u8]),
+        out: &mut Declaration,
+    ) {
+        let key = record.key_unseen();
+        let (ids, has_id) = self.id_place.guess(value, key);
+        let may_have_parsed = !ids.is_empty() || !self.reads_only_text;
+        if may_have_parsed && !has_id && matches!(self.id_place, IdPlace::Unknown) {
+            outcome::extend_detail(MAY_HAVE_RUN, &mut out.rejection);
+        }
+        for id in ids {
+            _ = out.keys.push(outcomes.0, GUESSED, |key| outcomes.append_key(&id, key));
+        }
+        out.pack_rejection(None, None);
+        if out.is_deferred {
+            let listed = match self.id_place {
+                IdPlace::Member(_) => Listed::Nothing,
+                IdPlace::Unknown => Listed::Members { key, may_outline: false },
+            };
+            let same = self.logic.sameness(value);
+            out.add_likeness(value, Some(same.as_deref().unwrap_or(value)), listed);
         }
     }
 

@@ -17,9 +17,10 @@ pub use self::declare::{Declaration, Declaring};
 pub use self::logic::{Ending, PackedEvent, PreparedEvent, StreamLogic, StreamRunner};
 pub use self::rows::EventRows;
 use self::typed::TypedLogic;
+use super::ids::IdPlace;
 use super::likeness::ReadMembers;
 use super::timers::Parser;
-use super::{Outcomes, OutputSchema};
+use super::{IdType, Outcomes, OutputSchema};
 use crate::{Codec, Event, Rejection, event, overflow};
 
 /// One of an application's streams.
@@ -34,23 +35,27 @@ pub struct StreamSchema {
     /// Whether an overflow in its handler rejects the event.
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
+    pub(crate) id_type: IdType,
+    id_place: IdPlace,
     pub(crate) outcomes: Option<Outcomes>,
     /// Those of its application.
     pub(crate) outputs: Vec<OutputSchema>,
     /// Whether its application has any.
     pub(crate) has_indexes: bool,
     pub(crate) read_members: ReadMembers,
+    /// Whether serde reads its events, which travel as they are. Only then can it be seen what they ignore.
+    pub(crate) can_be_probed: bool,
     parses_ahead: bool,
     logic: Arc<dyn StreamLogic>,
 }
 
 impl StreamSchema {
     /// A stream of JSON events, which may have ids, in any language. `members` are the top-level members
-    /// that its events read, if those are known.
+    /// that its events read, if those are known. `id_type` is that of the member `id`.
     pub fn with_logic(
         name: &str,
         partitions: u32,
-        members: &[&str],
+        (members, id_type): (&[&str], IdType),
         logic: Arc<dyn StreamLogic>,
     ) -> Self {
         Self {
@@ -59,10 +64,13 @@ impl StreamSchema {
             reads_only_text: true,
             catches_overflow: true,
             can_have_ids: true,
+            id_type,
+            id_place: IdPlace::Member(id_type),
             outcomes: None,
             outputs: Vec::new(),
             has_indexes: false,
             read_members: ReadMembers::named(members),
+            can_be_probed: false,
             parses_ahead: logic.prepares(),
             logic,
         }
@@ -73,7 +81,13 @@ impl StreamSchema {
             reads_only_text: codec.reads_only_text(),
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
-            ..Self::with_logic(name, partitions, &[], Arc::new(TypedLogic::new(codec)))
+            id_place: IdPlace::Unknown,
+            ..Self::with_logic(
+                name,
+                partitions,
+                (&[], IdType::of(E::id)),
+                Arc::new(TypedLogic::new(codec)),
+            )
         }
     }
 

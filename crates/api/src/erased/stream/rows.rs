@@ -5,6 +5,7 @@ use serde::Serialize;
 use super::Ending;
 use crate::erased::{CalendarTime, MAX_ROW_BYTES, Span, TableSchema, table_of};
 use crate::outcome::{self, Reserved};
+use crate::rules::Rules;
 use crate::transaction::Use;
 use crate::{Rejection, Transaction};
 
@@ -107,12 +108,20 @@ impl<'a> EventRows<'_, 'a> {
         append: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Rejection> {
         let Transaction { tables, declared, writes, .. } = self.transaction;
-        let (place, ()) = writes.values.add_by(append);
+        let (mut place, ()) = writes.values.add_by(append);
         if place.bytes() <= MAX_ROW_BYTES && writes.has_room(place.bytes()) {
             writes.set(index, place);
             return Ok(());
         }
-        let name = tables[usize::from(table_of(declared.stored(index)).0)].name();
+        let key = declared.stored(index);
+        let table = &tables[usize::from(table_of(key).0)];
+        let may_shorten = place.bytes() > MAX_ROW_BYTES && Rules::current() >= Rules::Fourth;
+        let row = writes.values.get(place).filter(|_| may_shorten);
+        if let Some(short) = row.and_then(|row| table.shortened(key, row)).map(<[u8]>::to_vec) {
+            writes.values.take_back(place);
+            place = writes.values.add(Some(&short));
+        }
+        let name = table.name();
         self.transaction.put_within_limits(index, name, place).map_err(|fault| self.doom(fault))
     }
 

@@ -3,6 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::TableSchema;
+use crate::erased::MAX_ROW_BYTES;
 use crate::panics;
 
 impl TableSchema {
@@ -29,6 +30,19 @@ impl TableSchema {
             bytes >= row.len()
         };
         Some(self.stored_columns(key, row)?.iter().position(is_last)? + 1)
+    }
+
+    /// A row that is over the limit, without as many of its last columns as it takes to fit, if those hold their
+    /// defaults. A row that fitted before a version added columns thus still does.
+    #[cold]
+    pub(crate) fn shortened<'r>(&self, key: &[u8], row: &'r [u8]) -> Option<&'r [u8]> {
+        let columns = self.stored_columns(key, row)?;
+        let ends = columns.iter().scan(0, |end, column| {
+            *end += column.len();
+            Some(*end)
+        });
+        let short = row.get(..ends.take_while(|&end| end <= MAX_ROW_BYTES).last()?)?;
+        (self.stored_columns(key, short)? == columns).then_some(short)
     }
 
     /// The stored form of each column after the key's, with defaults for those that the row lacks.

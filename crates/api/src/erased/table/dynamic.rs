@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cells, TableSchema, TypedTable, Visit, check_row_bytes, misfit};
+use super::{Cells, TableSchema, TypedTable, Visit, misfit};
 use crate::columns::{Cell, Column, ColumnKind, Fields, OwnedCell, RowError, StoredForm, convert};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId};
 use crate::{Decimal, Placement, Timestamp, Uuid, stored};
@@ -16,8 +16,9 @@ use crate::{Decimal, Placement, Timestamp, Uuid, stored};
 /// and so the table can gain columns.
 pub const NO_COLUMNS: &[u8] = &[0x80];
 
-/// Says what is wrong with a row from a file, given the compact forms of its key and of the rest.
-pub type RowCheck = Arc<dyn Fn(&[u8], &[u8]) -> Result<(), RowError> + Send + Sync>;
+/// Says what is wrong with a row from a file, given the compact forms of its key and of the rest, and the
+/// columns in which NULL passes any domain.
+pub type RowCheck = Arc<dyn Fn(&[u8], &[u8], &[&str]) -> Result<(), RowError> + Send + Sync>;
 
 /// A table of a language other than Rust.
 pub struct TableDefinition {
@@ -33,6 +34,8 @@ pub struct TableDefinition {
     pub fillers: Vec<Option<Vec<u8>>>,
     /// The constraints that its columns' kinds do not express.
     pub check: RowCheck,
+    /// The columns whose domains forbid NULL, in themselves or in their elements.
+    pub null_refusers: Vec<&'static str>,
 }
 
 struct Dynamic {
@@ -57,11 +60,13 @@ fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 
 impl TableSchema {
     pub(crate) fn of_definition(id: TableId, table: TableDefinition) -> Result<Self, String> {
-        let TableDefinition { name, columns, key_columns, parent_columns, fillers, check } = table;
+        let TableDefinition { name, columns, key_columns, parent_columns, fillers, check, .. } =
+            table;
         let stored_forms = Vec::from_iter(columns.iter().map(form_of));
         let typed = Arc::new(Dynamic { check, fillers });
         let types = (TypeId::of::<Dynamic>(), TypeId::of::<Dynamic>());
         let mut schema = Self::plain(id, name, (columns, stored_forms, key_columns), types, typed);
+        schema.null_refusers = table.null_refusers;
         parent_columns.map(|count| schema.order_under(count)).transpose()?;
         Ok(schema)
     }
@@ -227,11 +232,12 @@ impl TypedTable for Dynamic {
         if out.is_empty() {
             out.extend_from_slice(NO_COLUMNS);
         }
-        check_row_bytes(out)
+        Ok(())
     }
 
     fn check(&self, schema: &TableSchema, key: &[u8], row: &[u8]) -> Result<(), RowError> {
-        (self.check)(&schema.compact_key(key).ok_or_else(|| misfit("key", schema))?, row)
+        let key = schema.compact_key(key).ok_or_else(|| misfit("key", schema))?;
+        (self.check)(&key, row, &schema.unchecked_nulls)
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {

@@ -35,8 +35,21 @@ impl TableSchema {
     /// The table for a file that has only its first `count` columns. It gives the others their defaults.
     /// `None` unless they have some.
     pub fn with_first_columns(&self, count: usize) -> Option<TableSchema> {
-        let of_row = count.checked_sub(self.key_column_count).filter(|&of_row| of_row > 0)?;
+        // A Rust row has at least one column.
+        let of_row = count.checked_sub(self.key_column_count);
+        let of_row = of_row.filter(|&of_row| of_row > 0 || self.is_dynamic())?;
         let columns = self.columns.get(..count).filter(|_| !self.typed.lacks_defaults(of_row))?;
         Some(TableSchema { columns: columns.into(), ..self.clone() })
+    }
+
+    /// Whether the domain of some column forbids NULL.
+    pub fn refuses_nulls(&self) -> bool {
+        !self.null_refusers.is_empty()
+    }
+
+    /// The table for an unedited export of `exporter`. As in PostgreSQL, a procedure can store a NULL that its
+    /// domain forbids, and such an export must load. A domain that is new to a column still counts.
+    pub fn for_export_of(&self, exporter: &TableSchema) -> TableSchema {
+        TableSchema { unchecked_nulls: exporter.null_refusers.clone(), ..self.clone() }
     }
 }

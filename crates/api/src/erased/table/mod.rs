@@ -25,7 +25,7 @@ use self::index::IndexSchema;
 use self::narrower::KnownTypes;
 use self::order::KeyOrder;
 use super::timers::TimerTable;
-use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
+use super::{Generator, IdType, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Fields, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, short, stored};
 
@@ -55,6 +55,12 @@ pub struct TableSchema {
     typed: Arc<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
     pub(crate) is_system: bool,
+    /// The columns whose domains forbid NULL, in themselves or in their elements.
+    null_refusers: Vec<&'static str>,
+    /// The columns in which a loaded NULL does not meet its domain.
+    unchecked_nulls: Vec<&'static str>,
+    /// That of its keys, if it holds the outcomes of ids.
+    pub(crate) id_type: Option<IdType>,
     pub(crate) timers: Option<TimerTable>,
     pub(crate) generator: Option<Generator>,
     index: Option<IndexSchema>,
@@ -121,6 +127,9 @@ impl TableSchema {
             order: None,
             typed,
             is_system: false,
+            null_refusers: Vec::new(),
+            unchecked_nulls: Vec::new(),
+            id_type: None,
             timers: None,
             generator: None,
             index: None,
@@ -210,6 +219,10 @@ impl TableSchema {
         let mut cells = cells.into_iter();
         self.typed.encode_key(self, &mut cells, key)?;
         self.typed.encode_row(self, &mut cells, row)?;
+        if row.len() > MAX_ROW_BYTES {
+            let short = self.shortened(key, row).ok_or_else(|| too_large(row))?;
+            row.truncate(short.len());
+        }
         self.typed.check(self, key, row)?;
         expect_end(cells, &self.columns)
     }
@@ -274,6 +287,10 @@ impl TableSchema {
             }
             scalar => vec![scalar],
         };
+        if let (Some(id_type), [Value::String(id)]) = (self.id_type, &values[..]) {
+            let id = id_type.spellings(id).swap_remove(0).into();
+            return self.key_from_cells([Cell::from_json(&id)?].into_iter());
+        }
         let cells: Result<Vec<Cell>, RowError> = values.into_iter().map(Cell::from_json).collect();
         self.key_from_cells(cells?.into_iter())
     }
@@ -425,13 +442,8 @@ fn misfit(what: &str, schema: &TableSchema) -> RowError {
     RowError::new(format!("a stored {what} does not fit table {}", schema.name))
 }
 
-fn check_row_bytes(row: &[u8]) -> Result<(), RowError> {
-    match row.len() {
-        ..=MAX_ROW_BYTES => Ok(()),
-        bytes => Err(RowError::new(format!(
-            "the row has {bytes} bytes, and the limit is {MAX_ROW_BYTES}"
-        ))),
-    }
+fn too_large(row: &[u8]) -> RowError {
+    RowError::new(format!("the row has {} bytes, and the limit is {MAX_ROW_BYTES}", row.len()))
 }
 
 fn expect_end(mut cells: impl Iterator, columns: &[Column]) -> Result<(), RowError> {
@@ -497,8 +509,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     ) -> Result<(), RowError> {
         let row: R = columns::read(schema.row_columns(), cells)?;
         out.clear();
-        columns::append_row(&row, out)?;
-        check_row_bytes(out)
+        columns::append_row(&row, out)
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {

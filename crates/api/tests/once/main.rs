@@ -1,5 +1,7 @@
 //! A stream that runs each id once.
 
+mod retries;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -80,8 +82,13 @@ fn repeat_of(mut result: Value) -> Value {
     result
 }
 
-fn reuse_of(id: &str) -> Value {
-    json!({"id": id, "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true})
+fn reuse_of(first: &Value) -> Value {
+    let fate =
+        first["reason"].as_str().map_or("applied".into(), |why| format!("rejected as {why}"));
+    json!({
+        "id": first["id"], "status": "rejected", "reason": "id_reused", "repeat": true, "body_differs": true,
+        "detail": format!("the first event with this id was {fate}"),
+    })
 }
 
 /// What `second` is told after `first`: `same`, `alike` if it gets the first outcome with
@@ -100,7 +107,7 @@ fn verdict(first: impl AsRef<[u8]>, second: impl AsRef<[u8]>) -> &'static str {
     if answer == repeat {
         return "alike";
     }
-    assert_eq!(answer, reuse_of("a"));
+    assert_eq!(answer, reuse_of(&repeat));
     "reused"
 }
 
@@ -334,14 +341,14 @@ fn every_rejection_of_an_event_with_an_id_is_final_whatever_body_comes_under_tha
         send(&mut ledger, json!({"amount": 100}));
         assert_eq!(send(&mut ledger, event.clone()), repeat_of(first.clone()));
 
-        assert_eq!(send(&mut ledger, json!({"id": "a", "amount": 7})), reuse_of("a"));
+        assert_eq!(send(&mut ledger, json!({"id": "a", "amount": 7})), reuse_of(&first));
         assert_eq!(ledger.outcome("adds", "a"), Some(first));
         assert_eq!(total(&ledger), 100 + i64::from(reason == "kept"));
 
         // Nor does an event that cannot run hide that its id was used.
-        send(&mut ledger, json!({"id": "b", "says": {}}));
+        let applied = send(&mut ledger, json!({"id": "b", "says": {}}));
         event["id"] = "b".into();
-        assert_eq!(send(&mut ledger, event), reuse_of("b"));
+        assert_eq!(send(&mut ledger, event), reuse_of(&applied));
     }
 }
 
@@ -353,7 +360,7 @@ fn events_that_cannot_be_declared_are_told_apart_by_their_bodies() {
         let repeat = repeat_of(send(&mut ledger, event.clone()));
         assert_eq!(send(&mut ledger, event.clone()), repeat);
         event["amount"] = 7.into();
-        assert_eq!(send(&mut ledger, event), reuse_of("a"));
+        assert_eq!(send(&mut ledger, event), reuse_of(&repeat));
     }
 }
 

@@ -87,15 +87,19 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
                 None => run(compile_anew()).await,
             },
             Some(Some(stored)) if is_given(&stored) => run(compile_stored(&stored)?).await,
-            Some(stored) => bail!(
-                "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
+            Some(stored) => {
+                // A mistake in the file is told first.
+                compile_anew();
+                bail!(
+                    "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
                  run the ledger as it is, name no file. To change its application, use `deploy`",
-                path.display(),
-                match stored {
-                    Some(stored) => first_difference(&stored.source.text, &given.source.text),
-                    None => "is written in Rust".into(),
-                }
-            ),
+                    path.display(),
+                    match stored {
+                        Some(stored) => first_difference(&stored.source.text, &given.source.text),
+                        None => "is written in Rust".into(),
+                    }
+                )
+            }
         };
     }
     let stored = match own_sql(matches).await {

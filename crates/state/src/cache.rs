@@ -169,8 +169,8 @@ impl Cache {
         }
     }
 
-    /// Follows one table's sorted changes, which RocksDB has already taken. No slot is held while
-    /// `rows` runs.
+    /// Follows one table's changes, in the order of their slots, once RocksDB or a row file has them.
+    /// It must be given every change. No slot is held while `rows` runs.
     pub fn change<'a>(&self, rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
         let (mut rows, mut group) = (rows.peekable(), Vec::with_capacity(GROUP_KEYS));
         while let Some(&(first, _)) = rows.peek() {

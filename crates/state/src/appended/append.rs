@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use ledgerline_api::erased::{LedgerTime, TableId};
+use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
 use ledgerline_protocol::saved::{Row, row_bytes};
 
 use super::expired::span;
@@ -23,8 +23,9 @@ struct Piece<'a> {
     /// The rows that the filter has yet to get: their hashes, and their keys and sizes.
     hashes: Vec<u64>,
     unfiltered: Vec<(&'a [u8], u64)>,
-    /// The keys that may have had a row before.
-    known: Vec<&'a [u8]>,
+    /// Every key, with its slot. The filter cannot say which of them the cache has, as it forgets
+    /// expired rows.
+    keys: Vec<(u16, &'a [u8])>,
     deletions: u64,
     deadlines: Option<[LedgerTime; 2]>,
 }
@@ -32,9 +33,12 @@ struct Piece<'a> {
 impl Piece<'_> {
     /// A row that replaces another is taken to be as large as that was.
     fn filter(&mut self, adder: &mut Adder) {
+        let trusts_filter = planted!("the-filter-says-what-the-cache-holds");
         adder.add_hashes(&self.hashes, |index, is_likely| {
             let (key, bytes) = self.unfiltered[index];
-            self.known.push(key);
+            if trusts_filter {
+                self.keys.push((slot_of(key), key));
+            }
             if is_likely {
                 self.wasted = self.wasted.plus(Amount { rows: 1, bytes });
             }
@@ -62,12 +66,14 @@ impl Tables {
             if expires && let Some(deadline) = row.and_then(LedgerTime::deadline_of) {
                 piece.deadlines = span(piece.deadlines, Some([deadline; 2]));
             }
+            if row.is_none() || !planted!("the-filter-says-what-the-cache-holds") {
+                piece.keys.push((slot_of(key), key));
+            }
             if row.is_some() {
                 piece.hashes.push(hash);
                 piece.unfiltered.push((key, bytes));
             } else {
                 adder.push(key, false);
-                piece.known.push(key);
                 piece.deletions += 1;
             }
             if piece.entries.len() >= most_rows || piece.written.bytes >= most_bytes {
@@ -93,13 +99,15 @@ impl Tables {
             piece.wasted.plus(Amount { rows: 2 * piece.deletions, bytes: deleted_bytes });
         self.write_piece(table, piece)?;
         if !planted!("the-cache-misses-an-append") {
-            self.cache.change(piece.known.iter().map(|&key| (key, None)));
+            // The cache then locks each slot once for many keys.
+            piece.keys.sort_unstable_by_key(|&(slot, _)| slot);
+            self.cache.change(piece.keys.iter().map(|&(_, key)| (key, None)));
         }
         self.weigh_changes(table, piece.written.rows);
         self.keep_up(table, piece.written.bytes)?;
         piece.blocks.clear();
         piece.entries.clear();
-        piece.known.clear();
+        piece.keys.clear();
         (piece.written, piece.wasted, piece.deletions, piece.deadlines) = Default::default();
         Ok(())
     }

@@ -399,14 +399,23 @@ struct Expiring {
 
 impl Expiring {
     fn open(folder: tempfile::TempDir, model: Model, now: u64) -> Expiring {
+        Expiring::with_memory(folder, model, now, MEMORY_BYTES)
+    }
+
+    fn with_memory(
+        folder: tempfile::TempDir,
+        model: Model,
+        now: u64,
+        memory_bytes: u64,
+    ) -> Expiring {
         let (application, identity) =
             (expiring_application(Duration::from_secs(1)), narrow_identity());
-        let resources = Resources { memory_bytes: MEMORY_BYTES, cores: 2 };
+        let resources = Resources { memory_bytes, cores: 2 };
         let store = StateStore::open(folder.path(), &identity, ShardId(0), &application, resources)
             .unwrap();
         store.load_filters();
         let writer = store.writer();
-        Expiring { rig: Rig { store, writer, model, memory_bytes: MEMORY_BYTES, folder }, now }
+        Expiring { rig: Rig { store, writer, model, memory_bytes, folder }, now }
     }
 
     fn reopen(self) -> Expiring {
@@ -466,4 +475,23 @@ fn a_row_that_expires_uncovers_no_older_one_that_would_have_lived_longer() {
     (0..20).for_each(|_| table.tick(&[]));
     table.check();
     table.reopen().check();
+}
+
+#[test]
+fn a_cached_row_that_has_expired_and_left_the_filter_hides_no_later_one() {
+    let mut table =
+        Expiring::with_memory(tempfile::tempdir().unwrap(), Model::new(), 0, AMPLE_BYTES);
+    let reused = keys(0, 0..100);
+    let rows = Vec::from_iter((0..100).map(|number| (number, 5)));
+    table.tick(&rows);
+    table.rig.misses(&reused);
+    let reused_keys = Vec::from_iter(reused.iter().map(Vec::as_slice));
+    while table.rig.store.key_filter().rule_out(&reused_keys).contains(&false) {
+        assert!(table.now < 200, "the filter is never renewed");
+        table.tick(&[]);
+    }
+    assert!(fetch(&table.rig.store, &reused).iter().any(Option::is_some), "some are cached");
+    table.tick(&rows);
+    assert!(self::table(&table.rig).row_files > 0);
+    table.rig.misses(&reused);
 }

@@ -171,6 +171,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
+- [label-and-seal](label-and-seal.md): RocksDB lists the labels that describe it, so that an old one is refused.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 

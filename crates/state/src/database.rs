@@ -201,6 +201,11 @@ impl Database {
         if matches!(family, Family::Index) { &self.index_options } else { &self.file_options }
     }
 
+    /// The row that belongs to no table.
+    pub fn barrier(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        self.database.get_cf(self.handle(Family::Barrier), key)
+    }
+
     /// One bucket of the index.
     pub fn bucket(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, Error> {
         self.database.get_pinned_cf(self.handle(Family::Index), key)

@@ -90,7 +90,7 @@ impl Owner {
 pub(super) struct Mark {
     /// Every row is as of this checkpoint, or of a later complete one that was being taken in.
     pub epoch: Epoch,
-    /// RocksDB's sequence number after the barrier that was ingested then. A lower one means that it has lost files.
+    /// RocksDB's sequence number after the [seal](crate::seal) of that time. A lower one means that it has lost files.
     pub sequence: u64,
     /// The newest checkpoint that any row may be from.
     pub newest: Stamp,

@@ -21,6 +21,7 @@ mod manifest;
 mod packed;
 mod resident;
 mod scratch;
+mod seal;
 mod sorted_file;
 mod tables;
 mod worker;
@@ -52,6 +53,7 @@ use self::filter::{Filters, SavedFilter};
 use self::folder::{Folder, Mark, Owner};
 pub use self::resident::Image;
 pub use self::scratch::ScratchStore;
+use self::seal::Seal;
 use self::tables::Tables;
 use self::worker::Worker;
 pub use self::writer::{Load, Writer};
@@ -85,7 +87,7 @@ pub struct StateStore {
     newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
     /// Held while the label is replaced.
-    labelling: Mutex<()>,
+    seal: Mutex<Seal>,
 }
 
 impl StateStore {
@@ -117,7 +119,7 @@ impl StateStore {
             open_database(&folder, application.tables(), &expiry, database_bytes, resources.cores)
         };
         let mut set_aside = None;
-        let (database, appended, mark) = match open() {
+        let (database, appended, mark, seal) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
@@ -151,7 +153,7 @@ impl StateStore {
                 move |is_stopped| tables.tend_row_files(is_stopped)
             }),
             tables,
-            labelling: Mutex::new(()),
+            seal: Mutex::new(seal),
             names: names.into_iter().map(String::from).collect(),
             resources,
             set_aside,
@@ -352,7 +354,7 @@ fn open_database(
     expiry: &Expiry,
     cache_bytes: usize,
     cores: usize,
-) -> Result<(Database, Appended, Option<Mark>)> {
+) -> Result<(Database, Appended, Option<Mark>, Seal)> {
     let mark = folder.recover()?;
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
@@ -368,11 +370,9 @@ fn open_database(
         _ if is_shortage(&error) => folder.disk_error("open the tables", error),
         _ => folder.corrupt(error),
     })?;
-    if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {
-        return Err(folder.corrupt("they are older than their label"));
-    }
+    let seal = Seal::check(folder, &database, mark.as_ref())?;
     let piles = mark.as_ref().map(|mark| mark.piles.clone()).unwrap_or_default();
-    Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark))
+    Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark, seal))
 }
 
 /// A report on a state store, for `status` and metrics.

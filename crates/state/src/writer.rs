@@ -7,9 +7,7 @@
 //! store is rolled back and there is no such way.
 
 use std::cmp::Ordering;
-use std::fs;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -22,13 +20,10 @@ use rocksdb::DBRawIterator;
 
 use super::StateStore;
 use super::appended::Replacing;
-use super::database::Family;
 use super::error::{Result, StateStoreError};
-use super::files::{Files, staging_path};
+use super::files::Files;
 use super::folder::Mark;
 use super::resident::Lag;
-use super::sorted_file::SortedFile;
-use super::tables::Tables;
 
 /// A load into memory passes its rows on at the first slot that begins after so many bytes.
 const CHUNK_BYTES: usize = 2 << 20;
@@ -294,15 +289,10 @@ impl Writer {
                 lacking.remove(&table.0);
             }
         }
-        // The barrier vouches for what has been indexed and folded, so it must come after this.
+        // The seal vouches for what has been indexed and folded, so it must come after this.
         let piles =
             tables.appended.save(old.as_ref().map(|old| old.piles.clone()).unwrap_or_default());
-        let is_same =
-            |old: &Mark| (old.epoch, &old.lacking, &old.piles) == (epoch, &lacking, &piles);
-        let sequence = match old.filter(is_same) {
-            Some(old) => old.sequence,
-            None => self.ingest_barrier()?,
-        };
+        let sequence = old.map_or(0, |old| old.sequence);
         let (newest, turn) = (self.store.newest(), self.turn()?);
         let filters = tables.filters.save();
         let mark = Mark { epoch, sequence, newest, filters, lacking, piles: piles.clone() };
@@ -322,32 +312,6 @@ impl Writer {
         Ok(())
     }
 
-    /// Returns a sequence number that RocksDB has only while it remembers every change so far.
-    ///
-    /// It forgets the end of a damaged manifest without a word, and gives an ingested file a new
-    /// number only if that overlaps another. So a one-row file goes in last, until one does.
-    fn ingest_barrier(&self) -> Result<u64> {
-        let _turn = self.turn()?;
-        let Tables { database, folder, .. } = &*self.store.tables;
-        let write = |path: &Path| {
-            let mut file = SortedFile::create(path, database.file_options(Family::Barrier))?;
-            file.push(b"seal", Some(b""))?;
-            file.finish()
-        };
-        let before = database.sequence();
-        while database.sequence() == before && !planted!("tables-are-labelled-unsealed") {
-            let path = staging_path(folder);
-            let written =
-                write(&path).map_err(|error| folder.disk_error("stage a checkpoint", error));
-            let ingest = |()| {
-                let ingested = database.ingest(Family::Barrier, std::slice::from_ref(&path));
-                ingested.map_err(|error| folder.ingestion_error(error))
-            };
-            written.and_then(ingest).inspect_err(|_| drop(fs::remove_file(&path)))?;
-        }
-        Ok(database.sequence())
-    }
-
     /// Records, durably, that the tables are as of no checkpoint. Every slot must then be replaced.
     pub fn disown(&self) -> Result<()> {
         self.expire(LedgerTime::START)?;
@@ -358,14 +322,18 @@ impl Writer {
 
     /// It must be this writer's turn.
     fn edit_mark(&self, edit: impl FnOnce(Option<Mark>) -> Option<Mark>) -> Result<()> {
-        let _alone = self.store.labelling.lock();
+        let mut seal = self.store.seal.lock();
+        let tables = &self.store.tables;
         let old = self.store.mark.lock().clone();
-        let new = edit(old.clone());
-        if new != old {
-            self.store.tables.folder.write_mark(new.clone())?;
-            *self.store.mark.lock() = new;
+        let mut new = edit(old.clone());
+        if let Some(new) = &mut new {
+            seal.admit(tables, old.as_ref(), new)?;
         }
-        Ok(())
+        if new != old {
+            tables.folder.write_mark(new.clone())?;
+            *self.store.mark.lock() = new.clone();
+        }
+        seal.narrow_to(tables, new.as_ref())
     }
 
     /// While this is held, no newer writer can begin.

@@ -36,6 +36,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use ledgerline_api::erased::{LedgerTime, TableId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) use self::index::Floors;
 pub(super) use self::read::{Age, Sought};
@@ -48,6 +49,13 @@ use crate::packed::Size;
 
 /// What the label says of each table that has ever had a row file.
 pub(super) type SavedPiles = BTreeMap<u8, SavedPile>;
+
+/// Tells apart labels that name other files, or other lengths of them.
+pub(super) fn digest_of(piles: &SavedPiles) -> u64 {
+    let files = piles.values().flat_map(|pile| &pile.files);
+    let bytes = files.flat_map(|file| [file.salt, file.bytes]).flat_map(u64::to_le_bytes);
+    xxh3_64(&Vec::from_iter(bytes))
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SavedPile {

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::TableId;
+use ledgerline_checkpoints::Stamp;
 use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStoreError;
 
@@ -209,4 +210,50 @@ fn no_damage_to_the_manifest_uncovers_the_rows_from_before_a_table_was_resident(
         }
     }
     assert!(opened > 0);
+}
+
+/// Keeps the label of now, and returns what puts it back and opens the state store.
+fn old_label(rig: &Rig) -> impl FnOnce(Rig) -> Option<StateStoreError> + use<> {
+    let label = fs::read(rig.folder.path().join("label")).unwrap();
+    move |rig| {
+        let folder = { rig }.folder;
+        fs::write(folder.path().join("label"), label).unwrap();
+        open(folder.path(), &narrow_identity(), AMPLE_BYTES).err()
+    }
+}
+
+#[test]
+fn a_label_from_before_rows_were_given_up_is_refused() {
+    let steps: [fn(&mut Rig, &mut Engine); 5] = [
+        |rig, engine| checkpoint(rig, engine, &changes(0..4_000, 2)),
+        // The node dies before the checkpoint is labelled.
+        |rig, _| {
+            let changes = changes(0..4_000, 2);
+            rig.writer.change(FIRST, || rows(&changes)).unwrap();
+        },
+        |rig, _| rig.writer.begin(Stamp::UNCONFIRMED).unwrap(),
+        |rig, _| rig.writer.disown().unwrap(),
+        |rig, _| (0..2).for_each(|_| rig.write(&Changes::new())),
+    ];
+    for step in steps {
+        let (mut rig, mut engine) = resident(AMPLE_BYTES);
+        let put_back = old_label(&rig);
+        step(&mut rig, &mut engine);
+        let refusal = put_back(rig).expect("a refusal").to_string();
+        assert!(refusal.contains("their label is older than they are"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_node_that_dies_just_before_it_replaces_its_label_opens_its_tables() {
+    let mut rig = Rig::new(0);
+    let put_back = old_label(&rig);
+    rig.put(&keys(0, 0..100), 10);
+    assert!(put_back(rig).is_none());
+
+    let rig = Rig::new(0);
+    rig.writer.begin(Stamp::UNCONFIRMED).unwrap();
+    let put_back = old_label(&rig);
+    rig.writer.begin(Stamp::default()).unwrap();
+    assert!(put_back(rig).is_none());
 }

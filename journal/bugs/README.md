@@ -117,6 +117,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A cluster's node exited when it found its tables corrupt after its start](corrupt-tables-stop-a-node.md)
 - [A flipped bit in a large base raised no alert](damaged-base-goes-unnoticed.md)
 - [Small damage to the checkpoint store was hidden, or made fatal](damaged-checkpoint-store.md)
+- [An expired row in the cache hid the next row under its key](expired-row-hides-its-successor.md)
+- [An old label made a table read as empty](old-label-empties-a-table.md)
+- [Busy tables kept the checkpoint store from being mended, and a large table from its image](busy-tables-starve-repair.md)
+- [A mended checkpoint store still stopped a start](mended-store-stops-a-start.md)
+- [A checkpoint store was mended only by chance, or forgot its damage](store-is-mended-by-chance.md)
 - [One bad block in a spill file dropped rows from a checkpoint](damaged-spill.md)
 - [An edited `placed_by` hid the rows of rare keys](edited-placement-hides-rows.md)
 - [An embedded order log that had lost its end started in silence](embedded-log-loses-its-end.md)

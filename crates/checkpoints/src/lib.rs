@@ -155,7 +155,7 @@ pub use self::configurations::{Checked, Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
 pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
-pub use self::damage::Salvage;
+pub use self::damage::{Salvage, Salvaged};
 pub use self::defaults::{CutRow, Defaults};
 pub use self::delta::Delta;
 pub use self::depositions::{Deposition, KnownDepositions};
@@ -241,6 +241,8 @@ pub struct CheckpointStore {
     lenders: Arc<Lenders>,
     ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
+    /// The layers that plans [leave out](Self::avoiding).
+    avoided: Vec<LayerName>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -278,6 +280,7 @@ impl CheckpointStore {
             lenders: Arc::default(),
             ages: Arc::default(),
             indexer: None,
+            avoided: Vec::new(),
             threads: 1,
         }
     }

@@ -246,20 +246,24 @@ impl CheckpointStore {
         Ok((rows.passed - rows.kept) * ROWS_PER_DROPPED < rows.passed)
     }
 
-    pub(super) fn merge(
+    fn merge(
         &self,
+        chain: &Chain,
+        table: &str,
+        pace: impl FnMut(u64) -> ControlFlow<()>,
+        merged: &Mutex<Merged>,
+    ) -> Result<ControlFlow<()>> {
+        self.merge_as(chain.merged_name(), chain, table, pace, merged)
+    }
+
+    pub(super) fn merge_as(
+        &self,
+        name: LayerName,
         chain: &Chain,
         table: &str,
         mut pace: impl FnMut(u64) -> ControlFlow<()>,
         merged: &Mutex<Merged>,
     ) -> Result<ControlFlow<()>> {
-        let name = LayerName {
-            from: chain.layers[0].name.from,
-            to: chain.layers[chain.layers.len() - 1].name.to,
-            slots: chain.slots.clone(),
-            table: Some(chain.table.0),
-            attempt: rand::random(),
-        };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
         let (started, mut paced_bytes) = (Instant::now(), 0);
         let mut file_ended_at = started;

@@ -147,6 +147,21 @@ impl CheckpointStore {
         self.plan_by_table(piece.slots.clone(), from, to).await
     }
 
+    /// This checkpoint store, whose plans go around the layer that `error` calls missing or corrupt.
+    /// `None` if it names no layer, or one that they avoid already.
+    pub fn avoiding(&self, error: &CheckpointStoreError) -> Option<CheckpointStore> {
+        let (CheckpointStoreError::Missing { what: object }
+        | CheckpointStoreError::Corrupt { object, .. }) = error
+        else {
+            return None;
+        };
+        let (stem, _) = object.rsplit('/').next()?.split_once('.')?;
+        let name = LayerName::parse(stem).filter(|name| !self.avoided.contains(name))?;
+        let mut store = self.clone();
+        store.avoided.push(name);
+        Some(store)
+    }
+
     pub(super) async fn chains(
         &self,
         slots: Range<u16>,
@@ -202,7 +217,8 @@ impl CheckpointStore {
         };
         let ((oldest_kept, pin), layers) = self.in_turn_unless_in_haste(pin, layers).await?;
         let horizon = |table| horizon_at(oldest_kept, table);
-        let all = around(&slots, layers);
+        let mut all = around(&slots, layers);
+        all.retain(|name| !self.avoided.contains(name));
         // An index that was built again owes nothing to its earlier layers.
         let precedes_index = |name: &LayerName, table| {
             let begins = name.from.unwrap_or(name.to);
@@ -225,7 +241,16 @@ impl CheckpointStore {
             let time = to.expiring.contains(&table).then(|| to.checkpoint.time());
             for slots in cut(&slots, &names) {
                 let names = names.iter().filter(|name| overlap(&name.slots, &slots));
-                let layers = names.map(|&name| Layer::new(name, &files[name], table, &slots));
+                let names = Vec::from_iter(names.copied().cloned());
+                // A wide layer that other slots still need may be the damaged one that these have replaced.
+                let is_current = |&name: &&LayerName| {
+                    let share = LayerName { slots: slots.clone(), ..name.clone() };
+                    name.slots == slots
+                        || !share.is_superseded(table, &names, horizon(table))
+                        || planted!("a-wide-layer-outranks-its-replacement")
+                };
+                let layers = names.iter().filter(is_current);
+                let layers = layers.map(|name| Layer::new(name, &files[name], table, &slots));
                 let layers = cheapest(layers.collect(), from(table), epoch).ok_or_else(|| {
                     let (table, url) = (&to.tables[usize::from(table.0)], self.url());
                     let what =
@@ -336,6 +361,17 @@ impl Chain {
     /// as expired.
     pub fn of_only(&self, layers: &[Layer]) -> Chain {
         Chain { table: self.table, time: None, slots: self.slots.clone(), layers: layers.to_vec() }
+    }
+
+    /// A new name for one layer that stands for all of these.
+    pub fn merged_name(&self) -> LayerName {
+        LayerName {
+            from: self.layers[0].name.from,
+            to: self.layers[self.layers.len() - 1].name.to,
+            slots: self.slots.clone(),
+            table: Some(self.table.0),
+            attempt: rand::random(),
+        }
     }
 
     pub fn replaces(&self) -> bool {

@@ -1,11 +1,13 @@
 //! A damaged checkpoint store gives errors that name the object, and never wrong data.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_api::erased::SLOTS;
+use ledgerline_api::erased::{SLOTS, TableId, slot_of};
 use ledgerline_checkpoints::{CheckpointStoreError, Result};
+use ledgerline_protocol::ShardId;
 use rand::RngExt;
 use tokio::time::timeout;
 
@@ -169,8 +171,7 @@ fn uploads_that_the_store_lists_unfinished_count_for_nothing() {
         std::fs::write(ledger.folder().join(unfinished), "{\"vers").unwrap();
     }
     assert_eq!(wait(ledger.checkpoint_store.newest_manifest()).unwrap().epoch(), ledger.newest());
-    wait(ledger.checkpoint_store.collect_garbage(ledgerline_protocol::ShardId(0), PATIENT))
-        .unwrap();
+    wait(ledger.checkpoint_store.collect_garbage(ShardId(0), PATIENT)).unwrap();
     ledger.assert_kept_checkpoints_restore();
 }
 
@@ -209,4 +210,74 @@ fn a_patrol_rests_only_until_a_file_is_gone() {
             }
         }
     });
+}
+
+/// Writes these slots of table 1 back as a node that is at the newest checkpoint would.
+fn salvage(ledger: &Ledger, slots: Range<u16>) {
+    let mut salvage = ledger.checkpoint_store.salvage(TableId(1), slots.clone(), ledger.newest());
+    for (key, row) in ledger.model(&slots, ledger.newest()).iter().filter(|(key, _)| key[0] == 1) {
+        salvage.push(key, row).unwrap();
+    }
+    salvage.end().unwrap().finish().unwrap();
+}
+
+/// Removes the files of table 1's bases, and has a node of these slots notice.
+fn lose_bases(ledger: &Ledger, slots: &Range<u16>) {
+    let mut files = files_under(&ledger.folder().join("data"));
+    files.retain(|file| file.to_str().unwrap().contains("_base_0000-4096_1_"));
+    files.iter().try_for_each(fs::remove_file).unwrap();
+    wait(ledger.checkpoint_store.patrol(slots.clone()).step(Default::default(), |_| 1)).unwrap();
+    assert_eq!(ledger.checkpoint_store.damaged_tables(), [TableId(1)]);
+}
+
+#[test]
+fn an_idle_ledger_replaces_a_base_of_its_newest_checkpoint_at_the_first_try() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    ledger.run(8);
+    ledger.merge(ShardId(0));
+    for _ in 0..12 {
+        lose_bases(&ledger, &(0..SLOTS));
+        salvage(&ledger, 0..SLOTS);
+        assert!(!wait(ledger.checkpoint_store.review_damage(&(0..SLOTS))).unwrap());
+        ledger.assert_restores(0..SLOTS, None, ledger.newest());
+    }
+}
+
+/// So it is after a resize. The wide base stays until every shard has replaced its share.
+#[test]
+fn a_shard_replaces_its_share_of_a_wider_base_though_that_seems_cheaper_to_read() {
+    let mut ledger = Ledger::in_folder(1, 8);
+    ledger.run(7);
+    // A plan takes the wide base's bytes to be spread evenly.
+    let mut changes = ledger.random_changes(2000, 100);
+    changes.retain(|key, _| slot_of(key) < SLOTS / 2);
+    ledger.checkpoint(changes);
+    ledger.merge(ShardId(0));
+    let slots = 0..SLOTS / 2;
+    lose_bases(&ledger, &slots);
+    salvage(&ledger, slots.clone());
+    assert!(!wait(ledger.checkpoint_store.review_damage(&slots)).unwrap());
+    ledger.assert_restores(slots, None, ledger.newest());
+}
+
+#[test]
+fn a_second_find_does_not_make_the_store_forget_a_corrupt_file() {
+    let mut ledger = Ledger::in_folder(1, 9);
+    ledger.run(8);
+    ledger.merge(ShardId(0));
+    let store = &ledger.checkpoint_store;
+    for table in 0..2 {
+        let name = format!("_base_0000-4096_{table}_");
+        let mut files = files_under(&ledger.folder().join("data")).into_iter();
+        let file = files.find(|file| file.to_str().unwrap().contains(&name)).unwrap();
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[0] ^= 1;
+        fs::write(&file, bytes).unwrap();
+        let object = file.display().to_string();
+        let error = CheckpointStoreError::Corrupt { object, problem: "a checksum".into() };
+        assert!(wait(store.note_damage(&(0..SLOTS), &error)).unwrap());
+    }
+    salvage(&ledger, 0..SLOTS);
+    assert!(wait(store.review_damage(&(0..SLOTS))).unwrap(), "a restart would lose table 0");
+    assert_eq!(store.damaged_tables(), [TableId(0)]);
 }

@@ -32,7 +32,8 @@ const SHORT_ROUND: Duration = Duration::from_secs(1);
 /// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
 /// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
-const PLANS_FOR_A_PIECE: u32 = 2;
+/// So many missing or corrupt layers are left out of a plan, one after the other.
+const MOST_AVOIDED_LAYERS: u32 = 16;
 /// About what one thread holds while it writes a piece's file, on top of what reading it takes.
 const WRITER_BYTES: u64 = 16 << 20;
 /// The restoring threads together may use 1/N of the state store's memory. The share is small
@@ -292,19 +293,53 @@ async fn plan(
     checkpoint_store: &CheckpointStore,
     starts: &[Option<Epoch>],
     target: &Manifest,
-) -> Result<Plan, CheckpointStoreError> {
+) -> Result<Plan, Failure> {
     let (store, slots, target) = (checkpoint_store.clone(), state_store.slots(), target.clone());
     let (starts, memory_bytes) = (starts.to_vec(), state_store.resources().memory_bytes);
     let plan = move || {
         let start_of = |table: TableId| starts[usize::from(table.0)];
-        let plan = || block_on(store.plan_by_table(slots.clone(), start_of, &target));
-        let first = plan()?;
-        match store.merge_piles((&first, memory_bytes / 2), slots.clone(), start_of, &target)? {
-            true => plan(),
-            false => Ok(first),
-        }
+        around_damage(&store, |store| {
+            let plan = || block_on(store.plan_by_table(slots.clone(), start_of, &target));
+            let first = plan()?;
+            match store.merge_piles((&first, memory_bytes / 2), slots.clone(), start_of, &target)? {
+                true => Ok(plan()?),
+                false => Ok(first),
+            }
+        })
     };
     background::run("restore", plan).await
+}
+
+/// Repeats `attempt` without each layer that it finds missing or corrupt, while other layers lead to
+/// the checkpoint. A merge may have replaced that one, or a node may have mended the store with a base
+/// that costs more to read. If there is no other way, the error names the last such file.
+fn around_damage<T>(
+    checkpoint_store: &CheckpointStore,
+    mut attempt: impl FnMut(&CheckpointStore) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let mut outcome = attempt(checkpoint_store);
+    let mut store = checkpoint_store.clone();
+    for _ in 0..MOST_AVOIDED_LAYERS {
+        let Err(Failure::CheckpointStore(error)) = &outcome else { break };
+        let detour = store.avoiding(error);
+        let Some(detour) = detour.filter(|_| !planted!("a-restore-gives-up-on-a-collected-file"))
+        else {
+            break;
+        };
+        tracing::info!("planning one piece of a restore again: {error}");
+        if !planted!("a-restore-insists-on-a-lost-layer") {
+            store = detour;
+        }
+        match attempt(&store) {
+            Err(Failure::CheckpointStore(next))
+                if next.is_missing() && store.avoiding(&next).is_none() =>
+            {
+                break;
+            }
+            next => outcome = next,
+        }
+    }
+    outcome
 }
 
 async fn write<T: Send + 'static>(
@@ -326,19 +361,14 @@ fn load_patiently(
 ) -> Result<(), Failure> {
     let mut backoff = Backoff::new(STEP);
     let load = |piece: &Piece| load(writer, checkpoint_store, piece);
-    let load_anew =
-        || block_on(checkpoint_store.plan_again(piece, from, to))?.pieces.iter().try_for_each(load);
-    let mut misses = 0;
     while !cancelled.is_cancelled() {
-        match if misses == 0 { load(piece) } else { load_anew() } {
+        let mut planned = Some(piece);
+        let loaded = around_damage(checkpoint_store, |store| match planned.take() {
+            Some(piece) => load(piece),
+            None => block_on(store.plan_again(piece, from, to))?.pieces.iter().try_for_each(load),
+        });
+        match loaded {
             Ok(()) => return Ok(()),
-            Err(Failure::CheckpointStore(CheckpointStoreError::Missing { what }))
-                if misses < PLANS_FOR_A_PIECE
-                    && !planted!("a-restore-gives-up-on-a-collected-file") =>
-            {
-                tracing::info!("planning one piece of a restore again, for want of {what}");
-                misses += 1;
-            }
             Err(failure) => std::thread::sleep(backoff.after(failure)?),
         }
     }

@@ -3,6 +3,8 @@
 //! The thread sleeps only when the replica has nothing to do. Everything that it hands out goes
 //! into a queue, so no disk, socket or client can hold it up, unless memory is running out.
 
+mod copiers;
+mod copying;
 mod imager;
 mod lease_gate;
 mod pool;
@@ -26,7 +28,7 @@ use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-pub(crate) use self::imager::Imager;
+pub(crate) use self::copiers::Copiers;
 use self::lease_gate::LeaseGate;
 use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
@@ -69,7 +71,7 @@ pub(crate) struct Shell {
     pub spiller: Arc<Spiller>,
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
-    pub imager: Imager,
+    pub copiers: Copiers,
     /// It ends with the replica.
     pub _topics_upkeep: JoinSet<()>,
     pub timekeeper: Timekeeper,
@@ -194,11 +196,11 @@ impl Driver {
 
     /// Tells the replica which tables should be resident, and how much room they have.
     fn review_tables(&mut self) {
-        let Shell { state_store, imager, .. } = &self.shell;
+        let Shell { state_store, copiers, .. } = &self.shell;
         for input in state_store.review_tables(self.stored, |it| self.replica.resident_bytes(it)) {
             self.replica.handle(input, self.started.elapsed());
         }
-        imager.note_stored(self.stored, state_store.newest());
+        copiers.note_stored(self.stored, state_store.newest());
     }
 
     /// Holds the replica while its memory is being freed. A slow disk can make that long, so the
@@ -325,7 +327,7 @@ impl Driver {
                     Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
-                recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
+                recv(self.shell.copiers.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
                 recv(self.inputs) -> input => first = input.ok(),
                 default(wake_by - now) => {}
             }

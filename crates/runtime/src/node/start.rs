@@ -27,7 +27,7 @@ use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::backup::archiver::Archiver;
 use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint::Checkpointer;
-use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers};
+use crate::driver::{Copiers, Driver, Shell, SlowEpochs, Workers};
 use crate::gateway::Running;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::order::HaltedLog;
@@ -184,7 +184,7 @@ impl Node {
             spiller: spiller.clone(),
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
-            imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
+            copiers: Copiers::start(state_store.clone(), checkpoint_store.clone()),
             checkpointer: self.start_checkpointer(role, checkpoint_store, catalogs, &log, &inputs),
             _topics_upkeep: upkeep.start(self.gateway.completions()),
             workers: Workers::start(

@@ -17,6 +17,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{Lineage, Stamp};
@@ -90,16 +91,21 @@ fn most_changes(rows: usize, cores: usize) -> usize {
 
 impl StateStore {
     /// A resident table that has no image, or whose changes since its image would slow a restart.
+    /// It is the one whose last try is longest ago, so neither a busy nor a failing table starves others.
     pub fn table_due_for_image(&self) -> Option<TableId> {
-        let mut tables = self.tables.residents.all();
-        let due = tables.find(|(_, table)| {
-            let status = table.status.lock();
+        let tables =
+            self.tables.residents.all().map(|(id, table)| (id, table, *table.status.lock()));
+        let mut due = tables.filter(|(_, table, status)| {
             let most_changes = most_changes(status.rows, self.tables.cores);
             let is_outdated = status.checkpoints >= MOST_CHECKPOINTS
                 || (status.checkpoints >= LEAST_CHECKPOINTS && status.changed_rows > most_changes);
             status.is_in_engine && !table.is_stored() && (status.image_bytes == 0 || is_outdated)
         });
-        due.map(|(id, _)| id)
+        let first = match planted!("the-first-table-takes-every-image") {
+            true => due.next(),
+            false => due.min_by_key(|(.., status)| (status.image_turn, status.image_bytes > 0)),
+        };
+        first.map(|(id, ..)| id)
     }
 
     /// Begins an image of rows that are at least as new as the checkpoint `from`.
@@ -107,7 +113,11 @@ impl StateStore {
         let (tables, path) = (&*self.tables, staging_path(&self.tables.folder));
         let (owner, newest) = (tables.folder.owner.clone(), Stamp::UNCONFIRMED);
         let index = Index { owner, table: table.0, from, newest, bytes: 0, blocks: Vec::new() };
-        let changed_rows = tables.residents.of(table).status.lock().changed_rows;
+        let changed_rows = {
+            let mut status = tables.residents.of(table).status.lock();
+            status.image_turn = tables.residents.images_begun.fetch_add(1, Relaxed) + 1;
+            status.changed_rows
+        };
         Ok(Image {
             tables,
             file: BackgroundFile::new(File::create(&path)?),
@@ -152,7 +162,8 @@ impl Image<'_> {
         Ok(())
     }
 
-    fn bytes(&self) -> u64 {
+    /// What it takes on the disk so far.
+    pub fn bytes(&self) -> u64 {
         self.index.blocks.last().map_or(0, |block| block.place.end)
     }
 

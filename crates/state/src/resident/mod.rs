@@ -46,6 +46,7 @@ pub(super) struct Residents {
     tables: Box<[Table]>,
     /// Whether the engine should soon be offered a table, or asked for one.
     has_news: AtomicBool,
+    images_begun: AtomicUsize,
 }
 
 pub(super) struct Table {
@@ -83,6 +84,8 @@ pub(super) struct Status {
     changed_rows: usize,
     checkpoints: u32,
     pub image_bytes: u64,
+    /// How many images of any table had been begun when its last one was.
+    image_turn: usize,
     /// How many more checkpoints it sits out, and how many it did the last time.
     rest_left: u32,
     last_rest: u32,
@@ -204,7 +207,11 @@ impl Residents {
             is_stored: AtomicBool::new(true),
             status: Mutex::default(),
         };
-        Residents { tables: are_ordered.map(table).collect(), has_news: AtomicBool::new(false) }
+        Residents {
+            tables: are_ordered.map(table).collect(),
+            has_news: AtomicBool::new(false),
+            images_begun: AtomicUsize::new(0),
+        }
     }
 
     pub fn of(&self, table: TableId) -> &Table {

@@ -8,6 +8,7 @@ mod crashes;
 mod hostile;
 mod idempotency;
 mod limits;
+mod mending;
 mod operations;
 mod requests;
 mod support;

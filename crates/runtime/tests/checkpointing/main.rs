@@ -9,6 +9,7 @@ mod histories;
 mod images;
 mod keys;
 mod ledger;
+mod model;
 mod moves;
 mod outage;
 mod receipts;

@@ -27,12 +27,12 @@ pub const USED_SLOTS: u16 = 8;
 pub const AMPLE_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Row {
+pub struct Row {
     text: String,
 }
 
 #[derive(Deserialize)]
-struct Nothing {}
+pub struct Nothing {}
 
 impl Event for Nothing {
     type Output = ();

@@ -91,7 +91,15 @@ impl CheckpointStoreError {
 
     /// Whether an object is not as it should be, though it may only have been collected.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
+        self.damaged().is_some()
+    }
+
+    /// What is missing or corrupt, if that is the trouble.
+    pub fn damaged(&self) -> Option<&str> {
+        match self {
+            Self::Missing { what: object } | Self::Corrupt { object, .. } => Some(object),
+            _ => None,
+        }
     }
 
     /// Whether to start again from the newest checkpoint.

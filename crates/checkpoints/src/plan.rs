@@ -150,12 +150,7 @@ impl CheckpointStore {
     /// This checkpoint store, whose plans go around the layer that `error` calls missing or corrupt.
     /// `None` if it names no layer, or one that they avoid already.
     pub fn avoiding(&self, error: &CheckpointStoreError) -> Option<CheckpointStore> {
-        let (CheckpointStoreError::Missing { what: object }
-        | CheckpointStoreError::Corrupt { object, .. }) = error
-        else {
-            return None;
-        };
-        let (stem, _) = object.rsplit('/').next()?.split_once('.')?;
+        let (stem, _) = error.damaged()?.rsplit('/').next()?.split_once('.')?;
         let name = LayerName::parse(stem).filter(|name| !self.avoided.contains(name))?;
         let mut store = self.clone();
         store.avoided.push(name);

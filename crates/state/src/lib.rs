@@ -370,7 +370,7 @@ fn open_database(
         _ if is_shortage(&error) => folder.disk_error("open the tables", error),
         _ => folder.corrupt(error),
     })?;
-    let seal = Seal::check(folder, &database, mark.as_ref())?;
+    let seal = Seal::open(folder, &database, mark.as_ref())?;
     let piles = mark.as_ref().map(|mark| mark.piles.clone()).unwrap_or_default();
     Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark, seal))
 }

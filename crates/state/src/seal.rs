@@ -60,26 +60,28 @@ impl Claim {
 
 /// The seal, as RocksDB has it.
 pub(super) struct Seal {
-    /// `None` if the tables are new, or were last changed by a release that left the row empty.
+    /// `None` if it is not known, or if the release that last changed the tables left the row empty.
     claims: Option<Vec<Claim>>,
 }
 
 impl Seal {
-    /// Fails unless the tables are the ones that `mark` describes.
-    pub fn check(folder: &Folder, database: &Database, mark: Option<&Mark>) -> Result<Seal> {
+    /// Fails unless the tables are the ones that `mark` describes. Without one they are new, and admit no label.
+    pub fn open(folder: &Folder, database: &Database, mark: Option<&Mark>) -> Result<Seal> {
         let row = database.barrier(KEY).map_err(|it| folder.tables_error("open the tables", it))?;
         let claims = row.and_then(|row| serde_json::from_slice::<Vec<Claim>>(&row).ok());
-        if let Some(mark) = mark {
-            if database.sequence() < mark.sequence {
-                return Err(folder.corrupt("they are older than their label"));
-            }
-            let claim = Claim::of(mark);
-            let lacks_claim = |claims: &Vec<_>| !claims.iter().any(|of| claim.follows_from(of));
-            if claims.as_ref().is_some_and(lacks_claim) && !planted!("an-old-label-is-trusted") {
-                return Err(folder.corrupt("their label is older than they are"));
-            }
+        let mut seal = Seal { claims };
+        let Some(mark) = mark else {
+            return seal.write(database, folder, Vec::new()).map(|_| seal);
+        };
+        if database.sequence() < mark.sequence {
+            return Err(folder.corrupt("they are older than their label"));
         }
-        Ok(Seal { claims })
+        let claim = Claim::of(mark);
+        let lacks_claim = |claims: &Vec<_>| !claims.iter().any(|of| claim.follows_from(of));
+        if seal.claims.as_ref().is_some_and(lacks_claim) && !planted!("an-old-label-is-trusted") {
+            return Err(folder.corrupt("their label is older than they are"));
+        }
+        Ok(seal)
     }
 
     /// Lets `new` replace the label `old`, and gives it the sequence number that vouches for its rows.
@@ -87,7 +89,7 @@ impl Seal {
         let claim = Claim::of(new);
         if !old.is_some_and(|old| old.piles == new.piles && claim.follows_from(&Claim::of(old))) {
             let claims = old.map(Claim::of).into_iter().chain([claim]);
-            new.sequence = self.write(tables, claims.collect())?;
+            new.sequence = self.write(&tables.database, &tables.folder, claims.collect())?;
         }
         Ok(())
     }
@@ -98,7 +100,7 @@ impl Seal {
         let is_too_bold =
             |claim: &Claim| own.as_ref().is_none_or(|own| claim.trusts_more_than(own));
         if self.claims.as_ref().is_none_or(|claims| claims.iter().any(is_too_bold)) {
-            self.write(tables, Vec::from_iter(own))?;
+            self.write(&tables.database, &tables.folder, Vec::from_iter(own))?;
         }
         Ok(())
     }
@@ -107,8 +109,7 @@ impl Seal {
     ///
     /// It forgets the end of a damaged manifest without a word, and gives an ingested file a new
     /// number only if that overlaps another. So the row goes in again, until one does.
-    fn write(&mut self, tables: &Tables, claims: Vec<Claim>) -> Result<u64> {
-        let Tables { database, folder, .. } = tables;
+    fn write(&mut self, database: &Database, folder: &Folder, claims: Vec<Claim>) -> Result<u64> {
         let row = serde_json::to_vec(&claims).expect("claims are plain data");
         let stage = |path: &Path| {
             let mut file = SortedFile::create(path, database.file_options(Family::Barrier))?;

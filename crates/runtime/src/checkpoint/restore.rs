@@ -326,7 +326,8 @@ fn around_damage<T>(
         else {
             break;
         };
-        tracing::info!("planning one piece of a restore again: {error}");
+        let object = error.damaged().unwrap_or_default();
+        tracing::info!("planning one piece of a restore again, for want of {object}");
         if !planted!("a-restore-insists-on-a-lost-layer") {
             store = detour;
         }

@@ -335,6 +335,7 @@ fn around_damage<T>(
             Err(Failure::CheckpointStore(next))
                 if next.is_missing() && store.avoiding(&next).is_none() =>
             {
+                tracing::info!("no other layers lead to the checkpoint: {next}");
                 break;
             }
             next => outcome = next,

@@ -176,6 +176,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [label-and-seal](label-and-seal.md): RocksDB lists the labels that describe it, so that an old one is refused.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+- [open-files-and-room](open-files-and-room.md): files that follow the size and not the age, and restores that look at the disk.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 
 ## Deploys, resizes and failures
@@ -242,6 +243,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
 - [scheduling-the-check](scheduling-the-check.md): where the check's time goes, single tests scheduled by weight, and what is compiled only once.
+- [isolating-the-tests](isolating-the-tests.md): cores, namespaces and a deadline for each test, and one rig for signals.
 
 ## Measuring
 

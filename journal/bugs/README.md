@@ -131,6 +131,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lost `ledger.json` went unnoticed until no node could start](lost-identity-goes-unnoticed.md)
 - [A lost file of idempotency keys kept every node from starting](lost-keys-keep-nodes-down.md)
 - [A lost file of results raised no alert](lost-results-go-unnoticed.md)
+- [A table with rising keys kept one more file open with each checkpoint](journal-uses-up-the-open-files.md)
+- [Many tables used up the open files](many-tables-use-up-the-open-files.md)
+- [With 250 tables, one checkpoint stopped all events for 40 s](many-tables-stall-a-checkpoint.md)
+- [A resize filled every disk, and nodes stayed out after it was cancelled](resize-fills-every-disk.md)
+- [Corrupt tables took the room that their restore needed](corrupt-tables-block-their-restore.md)
 - [A replay went unchecked once the store had lost its count of accepted changes](lost-waivers-skip-the-check.md)
 - [A ledger that 61cd04c made let any later build misread its rows](older-ledger-misreads-rows.md)
 - [A hotfix under the same version changed answered results](replay-changes-results.md)

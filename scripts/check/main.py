@@ -119,7 +119,8 @@ class Check:
         for job in [*checks_of_the_source(), Job("licences", ["scripts/licences.sh"])]:
             self.start(job)
         # Tests have no network, so what they need is fetched first.
-        downloads = [self.start(*go_modules())]
+        tools_of_tpcc = Job("tools-of-tpcc", ["examples/tpcc/checks/python.sh", "-c", "pass"])
+        downloads = [self.start(*go_modules()), self.start(tools_of_tpcc)]
 
         def take(executable: Executable) -> None:
             self.take_tests(executable)

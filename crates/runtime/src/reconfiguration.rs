@@ -25,7 +25,7 @@ use ledgerline_support::Inputs;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::checkpoint;
+use crate::checkpoint::{self, NoRoom, Room};
 use crate::gateway::Gateway;
 use crate::state_stores::StateStores;
 use crate::status::{Preparation, Stage};
@@ -236,8 +236,18 @@ impl Watch<'_> {
     async fn report_and_pause(&self, next: &Identity, error: anyhow::Error) {
         let number = next.configuration.number;
         tracing::warn!("cannot get ready for configuration {number}: {error:#}");
-        self.note(next, Stage::Failing(format!("{error:#}"))).await;
+        let refusal = error.downcast_ref::<NoRoom>();
+        self.note_with(next, Stage::Failing(format!("{error:#}")), refusal.is_some()).await;
         sleep(RETRY_INTERVAL).await;
+        while let Some(refusal) = refusal
+            && !self.room().await.fits(refusal)
+        {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn room(&self) -> Room {
+        self.state_stores.room_beside(self.identity.slots_of(&self.own.name)).await
     }
 
     /// Checks all that the node will need at the switch, and keeps its next state store up to date.
@@ -357,6 +367,7 @@ impl Watch<'_> {
             state_store,
             self.checkpoint_store,
             self.identity.configuration.number,
+            self.room().await,
         )
         .await?;
         while state_store.is_worth_waiting_for() {
@@ -376,11 +387,16 @@ impl Watch<'_> {
     }
 
     async fn note(&self, next: &Identity, stage: Stage) {
+        self.note_with(next, stage, false).await;
+    }
+
+    async fn note_with(&self, next: &Identity, stage: Stage, lacks_room: bool) {
         let build = crate::poison::build().await.ok().map(|it| Build(it).to_string());
         self.gateway.note_preparation(Some(Preparation {
             configuration: next.configuration.number,
             stage,
             build,
+            lacks_room,
         }));
     }
 

@@ -5,6 +5,7 @@
 //! Each state store has room for the tables of the binary's newest version, so an upgrade keeps it.
 //! A version in SQL is not known in advance. If it adds tables, the state store is opened again.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,11 +21,13 @@ use ledgerline_support::background;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use crate::checkpoint::Room;
 use crate::status::DiskTroubles;
 
 /// Where a node keeps its state store, within its folder.
 pub const STATE_STORE_FOLDER: &str = "store";
 const RELEASE_POLL: Duration = Duration::from_millis(10);
+const ROOM_POLL: Duration = Duration::from_secs(1);
 
 pub(crate) struct StateStores {
     dir: PathBuf,
@@ -118,6 +121,28 @@ impl StateStores {
             }
         };
         background::run("discard", discard).await;
+    }
+
+    /// The room for further tables, beside those that a node with these slots serves.
+    pub async fn room_beside(self: &Arc<Self>, served: Option<Range<u16>>) -> Room {
+        let this = self.clone();
+        let measure = move || {
+            let open = this.open.lock().clone();
+            let served = open.iter().find(|state_store| Some(state_store.slots()) == served);
+            Room::beside(this.dir.clone(), served.map_or(0, |served| served.disk_bytes()))
+        };
+        background::run("room", measure).await
+    }
+
+    /// For as long as a replica with these slots is being started, it frees all other tables whenever the disk is short.
+    pub async fn give_way_to(self: &Arc<Self>, slots: Range<u16>) -> Infallible {
+        let room = Room::beside(self.dir.clone(), 0);
+        loop {
+            if !room.is_spare() {
+                self.keep_only(vec![slots.clone()]).await;
+            }
+            tokio::time::sleep(ROOM_POLL).await;
+        }
     }
 
     /// Closes every state store, so that RocksDB is not running if the process tears down its

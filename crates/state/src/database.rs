@@ -16,12 +16,12 @@ use rocksdb::{
     Options, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions, UniversalCompactOptions,
     properties,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::appended::Floors;
 use super::cache::Size;
 use super::expiry::Expiry;
 use super::folder::{Damage, Folder, Mark};
+use super::open_files::OpenFiles;
 
 /// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
 /// Merging those frees next to nothing, so a row is rewritten about once in its life.
@@ -36,6 +36,7 @@ const INDEX_FAMILY: &str = "index of row files";
 const LEVELS: i32 = 48;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
+const SPLINTER_BYTES: u64 = 1 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
 const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
 /// Small, steady writes leave the disk free for the order log's fsyncs.
@@ -76,8 +77,7 @@ pub(super) struct Database {
     /// How to write a file that will be ingested.
     file_options: Options,
     index_options: Options,
-    /// How many files the process may have open.
-    pub file_limit: u64,
+    pub open_files: OpenFiles,
     /// [`LATE`], within the limit on open files.
     late: Compaction,
     /// Whether each table follows that.
@@ -105,8 +105,8 @@ impl Database {
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
-        let file_limit = raise_file_limit();
-        let files_per_table = file_limit / 2 / tables.len().max(1) as u64;
+        let open_files = OpenFiles::of_this_process();
+        let files_per_table = open_files.share() / tables.len().max(1) as u64;
         let sorted_runs = files_per_table.clamp(LATE.least_merged.into(), LATE.sorted_runs.into());
         let late = Compaction { sorted_runs: sorted_runs as u32, ..LATE };
         // Compaction waits until each piece is on the disk, before it hands over the next.
@@ -157,8 +157,10 @@ impl Database {
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
+        options.set_max_open_files(open_files.for_checking(path));
         drop(DB::open_cf_with_opts(&options, path, described())?);
         options.set_paranoid_checks(false);
+        options.set_max_open_files(open_files.for_serving(path, tables.len()));
         let database = DB::open_cf_with_opts(&options, path, described())?;
         let ids = (0..=u8::MAX).map(TableId).take(families.len());
         let is_compacted_late = ids.map(|table| is_late(table).into()).collect();
@@ -169,7 +171,7 @@ impl Database {
             most_cache_bytes,
             file_options,
             index_options,
-            file_limit,
+            open_files,
             late,
             is_compacted_late,
             is_ordered: tables.iter().map(TableSchema::is_ordered).collect(),
@@ -188,6 +190,14 @@ impl Database {
     /// Merges all of a table's files, if it can.
     pub fn compact(&self, table: TableId) {
         self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// Whether a table has far more files than its sorted runs and its size explain. One run of any number
+    /// of files never starts a compaction by itself.
+    pub fn is_splintered(&self, table: TableId) -> bool {
+        let explained =
+            2 * u64::from(self.late.sorted_runs) + self.disk_bytes(table) / SPLINTER_BYTES;
+        self.files(table) > explained
     }
 
     /// Merges the files that have a table's part of the index, if it can.
@@ -289,7 +299,7 @@ impl Database {
         })
     }
 
-    /// Sets whether a table may have many sorted runs.
+    /// Sets whether a table may have many sorted runs. A change rewrites the options of all tables.
     pub fn compact_late(&self, table: TableId, is_late: bool) -> Result<(), Error> {
         let was_late = &self.is_compacted_late[usize::from(table.0)];
         if was_late.load(Relaxed) != is_late {
@@ -348,15 +358,6 @@ impl Database {
         };
         self.database.cf_handle(name).expect("every column family was opened")
     }
-}
-
-/// RocksDB keeps every file open, and a shell's usual limit of 1,024 is soon reached. Returns the new one.
-fn raise_file_limit() -> u64 {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::debug!(%error, "the limit on open files stays as it is");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Passes RocksDB's errors on. Its log is the only place where a compaction reports corruption.

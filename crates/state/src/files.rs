@@ -14,6 +14,8 @@ use super::folder::Folder;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
+const SMALL_FILE_BYTES: u64 = FILE_BYTES / 8;
+
 /// A name that no file has had. An ingested file may keep its old name too, and must not be rewritten.
 pub(super) fn staging_path(folder: &Folder) -> PathBuf {
     static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
@@ -81,6 +83,23 @@ impl<'a> Files<'a> {
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.adder.iter_mut().for_each(|adder| adder.push(key, value.is_some()));
         self.write(|file| file.push(key, value))
+    }
+
+    /// Ends a small file with the deletion of a key that lies beyond every row's.
+    ///
+    /// RocksDB puts a file that overlaps no other into the last sorted run, where nothing ever merges it. Rising
+    /// keys, or a few scattered ones, would so add a file with each checkpoint. This way each begins a run.
+    pub fn overlap_if_small(&mut self, table: TableId) -> Result<()> {
+        let is_small = self.open.as_ref().is_some_and(|file| file.row_bytes() < SMALL_FILE_BYTES);
+        match is_small && self.paths.len() == 1 && !planted!("small-files-never-overlap") {
+            true => self.write(|file| file.push(&[table.0, u8::MAX - 1], None)),
+            false => Ok(()),
+        }
+    }
+
+    /// The size of the files that are finished, and not yet ingested.
+    pub fn disk_bytes(&self) -> u64 {
+        self.paths.iter().flat_map(fs::metadata).map(|file| file.len()).sum()
     }
 
     /// Ends and syncs the last file.

@@ -9,7 +9,7 @@
 //! filters/    for each table, the hashes of its keys
 //! images/     for each resident table, a copy of its rows
 //! staging/    files on their way into RocksDB; emptied at every start
-//! set-aside/  the last tables that were found corrupt
+//! set-aside/  the label of the last tables that were found corrupt, and what was wrong with them
 //! ```
 
 use std::collections::BTreeSet;
@@ -163,7 +163,7 @@ impl Folder {
     }
 
     /// Deletes a folder if its label says that it is this ledger's. What a crash leaves of it is
-    /// still labelled, and holds no checkpoint.
+    /// still labelled.
     pub fn discard(path: &Path, ledger: u64) -> Result<()> {
         let bytes = fs::read(path.join(LABEL)).unwrap_or_default();
         let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -172,7 +172,10 @@ impl Folder {
             return Ok(());
         };
         let folder = Folder::lock(path, owner)?;
-        folder.write_mark(None)?;
+        // That takes room, and a full disk is when this matters most. A crash would then leave corrupt tables.
+        folder
+            .write_mark(None)
+            .or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;
         let removed = [TABLES, ROW_FILES, FILTERS, IMAGES, STAGING, SET_ASIDE]
             .iter()
             .try_for_each(|it| remove(&path.join(it)));
@@ -210,6 +213,12 @@ impl Folder {
             Err(_) => {}
         }
         let failed = |error| self.disk_error("clear away unfinished files", error);
+        // Earlier releases kept corrupt tables.
+        let aside = self.path.join(SET_ASIDE);
+        [TABLES, ROW_FILES]
+            .iter()
+            .try_for_each(|name| remove(&aside.join(name)))
+            .map_err(failed)?;
         remove(&self.staging()).and_then(|()| fs::create_dir(self.staging())).map_err(failed)?;
         if mark.is_none() {
             [TABLES, ROW_FILES, FILTERS, IMAGES]
@@ -280,13 +289,15 @@ impl Folder {
         disk::measured(write).map_err(|error| self.disk_error("write the label", error))
     }
 
-    /// Moves corrupt tables out of the way, and keeps them for a person to look at.
+    /// Deletes corrupt tables, as their restore needs the room. Their label stays for a person to look at.
     pub fn set_aside(&self) -> Result<()> {
         let aside = self.path.join(SET_ASIDE);
         let move_all = || {
-            remove(&aside)?;
+            [SET_ASIDE, TABLES, ROW_FILES]
+                .iter()
+                .try_for_each(|name| remove(&self.path.join(name)))?;
             fs::create_dir(&aside)?;
-            for name in [TABLES, ROW_FILES, LABEL, DAMAGE] {
+            for name in [LABEL, DAMAGE] {
                 if self.path.join(name).exists() {
                     fs::rename(self.path.join(name), aside.join(name))?;
                 }
@@ -298,7 +309,11 @@ impl Folder {
 
     /// Turns an error of the open tables into ours. Corruption is remembered, also across a restart.
     pub fn tables_error(&self, action: &'static str, error: rocksdb::Error) -> StateStoreError {
-        if error.kind() != rocksdb::ErrorKind::Corruption || is_shortage(&error) {
+        // Under a low limit on open files, a sorted file is missed only once it is read.
+        let is_missing =
+            error.as_ref().contains("No such file or directory: While open a file for random read")
+                && error.as_ref().contains(&*self.tables().to_string_lossy());
+        if (error.kind() != rocksdb::ErrorKind::Corruption && !is_missing) || is_shortage(&error) {
             return self.disk_error(action, error);
         }
         self.damage.remember(error.as_ref())

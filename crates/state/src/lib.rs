@@ -18,6 +18,7 @@ mod files;
 mod filter;
 mod folder;
 mod manifest;
+mod open_files;
 mod packed;
 mod resident;
 mod scratch;
@@ -78,6 +79,8 @@ pub struct StateStore {
     scanner: Worker,
     /// Indexes, folds and deletes row files.
     tender: Worker,
+    /// Decides how each table is compacted.
+    compactor: Worker,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -151,6 +154,10 @@ impl StateStore {
             tender: Worker::start("row-files", {
                 let tables = tables.clone();
                 move |is_stopped| tables.tend_row_files(is_stopped)
+            }),
+            compactor: Worker::start("compaction", {
+                let tables = tables.clone();
+                move |is_stopped| tables.review_compactions(is_stopped)
             }),
             tables,
             seal: Mutex::new(seal),
@@ -296,7 +303,8 @@ impl StateStore {
     /// Blocks until no table moves, no filter is being built and no row file needs work. Fetches need
     /// not wait for this.
     pub fn wait_until_warm(&self) {
-        while self.mover.is_busy() || self.scanner.is_busy() || self.tender.is_busy() {
+        let workers = [&self.mover, &self.scanner, &self.tender, &self.compactor];
+        while workers.into_iter().any(Worker::is_busy) {
             std::thread::sleep(WARMING_POLL);
         }
     }
@@ -308,6 +316,11 @@ impl StateStore {
 
     fn name_of(&self, table: TableId) -> &str {
         &self.names[usize::from(table.0)]
+    }
+
+    /// The size of its tables' files.
+    pub fn disk_bytes(&self) -> u64 {
+        self.report().tables.iter().map(|table| table.disk_bytes).sum()
     }
 
     /// How many tables it has room for.

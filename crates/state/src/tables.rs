@@ -5,7 +5,7 @@
 //! a stale copy is either refused, or overwritten by the change that made it stale.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
@@ -226,8 +226,18 @@ impl Tables {
             && !self.appended.of(table).was_wasteful()
     }
 
+    /// With many tables this takes long, so no checkpoint waits for it.
+    pub fn review_compactions(&self, is_stopped: &AtomicBool) {
+        for table in self.database.tables().take_while(|_| !is_stopped.load(Relaxed)) {
+            self.weigh_compaction(table);
+            if self.database.is_splintered(table) {
+                self.database.compact(table);
+            }
+        }
+    }
+
     /// Leaves a table that is mostly inserted into uncompacted, unless it is much read.
-    pub fn weigh_compaction(&self, table: TableId) {
+    fn weigh_compaction(&self, table: TableId) {
         // Only compaction drops the expired rows of sorted files.
         let is_late = !self.expiry.applies_to(table)
             && self.may_stay_unmerged(table)

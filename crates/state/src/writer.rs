@@ -157,13 +157,13 @@ impl Writer {
         }
         let mut files = Files::new(tables, table);
         rows().try_for_each(|(key, value)| files.push(key, value))?;
+        files.overlap_if_small(table)?;
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
         tables.residents.follow(tables.residents.of(table), rows(), tables.memory_for_rows());
         tables.cache.change(rows());
         tables.weigh_changes(table, count as u64);
-        tables.weigh_compaction(table);
         tables.fit_filters();
         Ok(())
     }
@@ -301,14 +301,12 @@ impl Writer {
         tables.residents.handle_commit();
         drop(turn);
         tables.fit_filters();
-        for table in tables.database.tables() {
-            tables.review_appending(table);
-            tables.weigh_compaction(table);
-        }
+        tables.database.tables().for_each(|table| tables.review_appending(table));
         tables.rebalance();
         self.store.scanner.wake();
         self.store.mover.wake();
         self.store.tender.wake();
+        self.store.compactor.wake();
         Ok(())
     }
 
@@ -376,13 +374,14 @@ impl Load<'_> {
         Ok(())
     }
 
-    /// Puts the rows into the state store.
-    pub fn finish(mut self) -> Result<()> {
+    /// Puts the rows into the state store. Returns the size of the sorted files, if they went straight into any.
+    pub fn finish(mut self) -> Result<u64> {
         self.delete_replaced(None)?;
         let Some(mut files) = self.files else {
-            return self.writer.change(self.table, || rows_in(&self.chunk));
+            return self.writer.change(self.table, || rows_in(&self.chunk)).map(|()| 0);
         };
         files.finish()?;
+        let disk_bytes = files.disk_bytes();
         let tables = &self.writer.store.tables;
         let resident = tables.residents.of(self.table);
         let (_unmoved, _turn) = (resident.moving.read(), self.writer.turn()?);
@@ -392,7 +391,7 @@ impl Load<'_> {
         }
         resident.clear(self.slots.clone());
         tables.cache.forget(self.table, self.slots);
-        ingested
+        ingested.map(|()| disk_bytes)
     }
 
     /// Deletes the old rows before `next_key`, or all that are left, and passes the one under it.

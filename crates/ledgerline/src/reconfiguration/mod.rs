@@ -6,6 +6,7 @@
 
 mod indexes;
 mod layout;
+mod readiness;
 mod rounds;
 mod rows;
 mod samples;
@@ -25,12 +26,13 @@ use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
 use ledgerline_protocol::{Build, Epoch, StreamTopic};
-use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
+use ledgerline_runtime::status::{Phase, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
 pub use self::indexes::USUAL_INDEX_PAUSE;
 pub use self::layout::apply_layout;
 pub(crate) use self::layout::{Change, apply_change};
+use self::readiness::{Surveyed, lack_of, waits_among};
 use self::rounds::{SHORT_ROUND, are_enough};
 pub use self::version::{Activation, activate_version};
 use crate::{Application, snapshot};
@@ -357,7 +359,9 @@ impl<'a> Reconfiguration<'a> {
         while self.checkpoint_store.verdict(next.configuration.number).await?.is_none() {
             let lacks =
                 |status: &Status| lack_of(status, next.configuration.number, (previous, newest));
-            if let Some(waits) = self.waits(next, lacks).await {
+            let statuses = self.survey(next).await;
+            self.cancel_for_lack_of_room(next, &statuses).await?;
+            if let Some(waits) = waits_among(statuses, lacks) {
                 progress(&waits);
                 let interval = match begun_at {
                     None => (proposed_at.elapsed() / LOADING_POLL_PARTS)
@@ -385,26 +389,33 @@ impl<'a> Reconfiguration<'a> {
         configuration: &Identity,
         lack: impl Fn(&Status) -> Option<String>,
     ) -> Option<String> {
-        let mut statuses = self.survey(configuration).await;
-        // Its peers cannot reach a newcomer that is down or has no port, and it knows best why.
-        statuses.sort_by_key(|(_, status)| {
-            let is_failing = |status: &Status| {
-                let stage = status.preparation.as_ref().map(|preparation| &preparation.stage);
-                matches!(stage, None | Some(Stage::Failing(_)))
-            };
-            status.as_ref().ok().map(|status| (!is_failing(status), status.phase != Phase::Standby))
-        });
-        let lacking = statuses.iter().filter_map(|(name, status)| {
-            Some((name, status.as_ref().map_or_else(|problem| Some(problem.clone()), &lack)?))
-        });
-        let lacking: Vec<_> = lacking.collect();
-        let ((name, lack), all) = (lacking.first()?, statuses.len());
-        Some(format!("{} of {all} nodes are ready; {name}: {lack}", all - lacking.len()))
+        waits_among(self.survey(configuration).await, lack)
+    }
+
+    /// Waiting would only keep every other node's disk full of rows that it may never need.
+    async fn cancel_for_lack_of_room(&self, next: &Identity, statuses: &[Surveyed]) -> Result<()> {
+        let number = next.configuration.number;
+        let lack = |(name, status): &Surveyed| {
+            let preparation = status.as_ref().ok()?.preparation.as_ref()?;
+            let is_short = preparation.configuration == number && preparation.lacks_room;
+            is_short.then(|| format!("{name}: {}", preparation.stage))
+        };
+        let lacks = Vec::from_iter(statuses.iter().filter_map(lack));
+        if lacks.is_empty()
+            || self.checkpoint_store.decide(number, Verdict::Cancelled).await? == Verdict::Approved
+        {
+            return Ok(());
+        }
+        self.survey(next).await;
+        bail!(
+            "the change does not fit and is cancelled, so the ledger stays as it was.\n{}",
+            lacks.join("\n")
+        )
     }
 
     /// Prompts a configuration's nodes to look at the checkpoint store, and returns what each says
     /// of itself.
-    async fn survey(&self, configuration: &Identity) -> Vec<(String, Result<Status, String>)> {
+    async fn survey(&self, configuration: &Identity) -> Vec<Surveyed> {
         let ask = async |NodeConfig { name, http, .. }| {
             let answer = async {
                 let request =
@@ -420,37 +431,6 @@ impl<'a> Reconfiguration<'a> {
             (name, status)
         };
         join_all(configuration.configure(self.config).nodes.into_iter().map(ask)).await
-    }
-}
-
-/// What keeps a node from being ready for a configuration, with its new slots as of the `newest`
-/// checkpoint. One that keeps its slots needs only the one before, as it hurries only once the next
-/// has come.
-fn lack_of(
-    status: &Status,
-    configuration: u32,
-    (previous, newest): (Epoch, Epoch),
-) -> Option<String> {
-    if !matches!(status.phase, Phase::Serving | Phase::Standby) {
-        return Some(status.phase.to_string());
-    }
-    match status
-        .preparation
-        .as_ref()
-        .filter(|it| it.configuration == configuration)
-        .map(|it| &it.stage)
-    {
-        None => Some("has yet to see the reconfiguration in the checkpoint store".into()),
-        Some(Stage::Ready(Some(loaded))) if *loaded < newest => {
-            Some("loading the newest checkpoint".into())
-        }
-        Some(Stage::Ready(None))
-            if status.engine.as_ref().is_some_and(|it| it.stored < previous) =>
-        {
-            Some("storing a checkpoint".into())
-        }
-        Some(Stage::Ready(_)) => None,
-        Some(stage) => Some(stage.to_string()),
     }
 }
 

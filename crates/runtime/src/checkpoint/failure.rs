@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use ledgerline_checkpoints::{CheckpointStoreError, note_failure};
 use ledgerline_state::StateStoreError;
 
+use super::room::NoRoom;
+
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
@@ -14,6 +16,8 @@ pub(super) enum Failure {
     CheckpointStore(#[from] CheckpointStoreError),
     #[error(transparent)]
     StateStore(#[from] StateStoreError),
+    #[error(transparent)]
+    NoRoom(#[from] NoRoom),
 }
 
 impl Failure {
@@ -22,6 +26,7 @@ impl Failure {
         match self {
             Failure::CheckpointStore(error) => error.into(),
             Failure::StateStore(error) => error.into(),
+            Failure::NoRoom(error) => error.into(),
         }
     }
 }

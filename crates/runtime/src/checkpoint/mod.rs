@@ -17,8 +17,10 @@ mod compaction;
 mod failure;
 mod outage;
 mod restore;
+mod room;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
 pub use self::compaction::{DAMAGE_ALERT, Retire, damage_alert};
-pub(crate) use self::restore::{lost_keys_alert, preload};
+pub(crate) use self::restore::{lost_keys_alert, preload, restore_within};
 pub use self::restore::{restore, restore_with_keys};
+pub(crate) use self::room::{NoRoom, Room};

@@ -16,6 +16,7 @@ use ledgerline_support::{Alert, background};
 use tokio_util::sync::CancellationToken;
 
 use super::failure::{Backoff, Failure, persist};
+use super::room::{Gauge, Room};
 
 const STEP: &str = "restoring the tables";
 const KEYS_STEP: &str = "restoring the keys of posted requests";
@@ -54,37 +55,54 @@ pub async fn restore(
     checkpoint_store: &CheckpointStore,
     configuration: u32,
 ) -> anyhow::Result<Option<Checkpoint>> {
-    restore_in_rounds(state_store, checkpoint_store, configuration, Priority::Usual).await
+    restore_in_rounds(state_store, checkpoint_store, configuration, &Manner::PATIENT).await
 }
 
-/// As [`restore`], for slots that this node is to have next. It yields to the events that the node
+/// As [`restore`], but it fails with [`NoRoom`](super::NoRoom) as soon as the tables are seen not to fit.
+pub(crate) async fn restore_within(
+    state_store: &Arc<StateStore>,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
+    room: Room,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let manner = Manner { room: Some(room), ..Manner::PATIENT };
+    restore_in_rounds(state_store, checkpoint_store, configuration, &manner).await
+}
+
+/// As [`restore_within`], for slots that this node is to have next. It yields to the events that the node
 /// runs meanwhile, until the switch is near.
 pub(crate) async fn preload(
     state_store: &Arc<StateStore>,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
+    room: Room,
 ) -> anyhow::Result<Option<Checkpoint>> {
-    let priority = if checkpoint_store.is_in_haste() { Priority::Usual } else { Priority::Low };
-    restore_in_rounds(state_store, checkpoint_store, configuration, priority).await
+    let manner = Manner { yields: !checkpoint_store.is_in_haste(), room: Some(room) };
+    restore_in_rounds(state_store, checkpoint_store, configuration, &manner).await
 }
 
-/// Of the threads that load rows. With a low one on busy cores, they fall behind the checkpoints.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
-    Usual,
-    Low,
+/// What a restore leaves to others.
+struct Manner {
+    /// Whether the threads that load rows have a low priority. On busy cores they then fall behind the checkpoints.
+    yields: bool,
+    /// Without one, it waits for room on a full disk.
+    room: Option<Room>,
+}
+
+impl Manner {
+    const PATIENT: Manner = Manner { yields: false, room: None };
 }
 
 async fn restore_in_rounds(
     state_store: &Arc<StateStore>,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
-    priority: Priority,
+    manner: &Manner,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let (writer, mut last_round) = (only_writer(state_store).await, Duration::MAX);
     loop {
         let start = Instant::now();
-        let reached = restore_once(&writer, checkpoint_store, configuration, priority).await?;
+        let reached = restore_once(&writer, checkpoint_store, configuration, manner).await?;
         let round = start.elapsed();
         if reached.is_none() || round < LONG_ROUND || round >= last_round {
             return Ok(reached);
@@ -102,10 +120,10 @@ async fn restore_once(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
-    priority: Priority,
+    manner: &Manner,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let (from, start) = (writer.store().epoch(), Instant::now());
-    let reached = reach_newest(writer, checkpoint_store, configuration, priority).await;
+    let reached = reach_newest(writer, checkpoint_store, configuration, manner).await;
     let reached = reached.map_err(Failure::into_cause).context("cannot restore the tables")?;
     let Some(reached) = reached else { return Ok(None) };
     if from != Some(reached.epoch()) {
@@ -130,7 +148,7 @@ pub async fn restore_with_keys(
     let (mut earlier, mut last_round, mut has_read_again) = (None, Duration::MAX, false);
     loop {
         let start = Instant::now();
-        let reached = restore_once(&writer, checkpoint_store, configuration, Priority::Usual);
+        let reached = restore_once(&writer, checkpoint_store, configuration, &Manner::PATIENT);
         let Some(checkpoint) = reached.await? else { return Ok(None) };
         let read = || {
             let keys = RestoredKeys::new(&checkpoint, layout, shard);
@@ -196,7 +214,7 @@ async fn reach_newest(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
-    priority: Priority,
+    manner: &Manner,
 ) -> Result<Option<Manifest>, Failure> {
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
@@ -214,7 +232,7 @@ async fn reach_newest(
             return Ok(None);
         }
         tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
-        match reach(writer, checkpoint_store, &newest, priority).await {
+        match reach(writer, checkpoint_store, &newest, manner).await {
             Err(failure @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. }))
                 if tries < TRIES_WITH_FILES_MISSING
                     && !planted!("a-restore-gives-up-on-a-collected-file") =>
@@ -231,7 +249,7 @@ async fn reach(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     target: &Manifest,
-    priority: Priority,
+    manner: &Manner,
 ) -> Result<(), Failure> {
     let (state_store, epoch) = (writer.store(), target.epoch());
     let stamp = target.lineage.stamp(epoch);
@@ -267,15 +285,20 @@ async fn reach(
         let threads =
             resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
-        let target = target.clone();
+        let (target, yields, room) = (target.clone(), manner.yields, manner.room.clone());
         let load_all = move || {
-            if priority == Priority::Low {
+            if yields {
                 background::lower_priority();
             }
             let plan = plan;
+            let gauge =
+                room.map(|room| Gauge::new(room, writer.store().disk_bytes(), &plan.pieces));
             let load = |piece: &Piece| {
                 let way = (starts[usize::from(piece.table.0)], &target);
-                load_patiently(&writer, &checkpoint_store, piece, way, &cancelled)
+                let gauge = gauge.as_ref();
+                let load =
+                    || load_patiently(&writer, &checkpoint_store, piece, way, gauge, &cancelled);
+                gauge.map_or_else(|| load().map(drop), |gauge| gauge.load(piece, load))
             };
             background::share(threads.min(plan.pieces.len()), &plan.pieces, load)
         };
@@ -353,38 +376,46 @@ async fn write<T: Send + 'static>(
 }
 
 /// Each piece is retried on its own, so that neither an outage nor a merge costs the pieces that
-/// are done. Loading those again would also take their room on the disk again.
+/// are done. Loading those again would also take their room on the disk again. Returns what it has written.
 fn load_patiently(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     piece: &Piece,
     (from, to): (Option<Epoch>, &Manifest),
+    gauge: Option<&Gauge>,
     cancelled: &CancellationToken,
-) -> Result<(), Failure> {
+) -> Result<u64, Failure> {
     let mut backoff = Backoff::new(STEP);
     let load = |piece: &Piece| load(writer, checkpoint_store, piece);
     while !cancelled.is_cancelled() {
         let mut planned = Some(piece);
         let loaded = around_damage(checkpoint_store, |store| match planned.take() {
             Some(piece) => load(piece),
-            None => block_on(store.plan_again(piece, from, to))?.pieces.iter().try_for_each(load),
+            None => block_on(store.plan_again(piece, from, to))?.pieces.iter().map(load).sum(),
         });
-        match loaded {
-            Ok(()) => return Ok(()),
-            Err(failure) => std::thread::sleep(backoff.after(failure)?),
+        match (loaded, gauge) {
+            (Ok(written_bytes), _) => return Ok(written_bytes),
+            (Err(Failure::StateStore(error)), Some(gauge)) if error.is_full_disk() => {
+                return Err(gauge.refusal().into());
+            }
+            (Err(failure), _) => std::thread::sleep(backoff.after(failure)?),
         }
     }
     Err(StateStoreError::Superseded.into())
 }
 
-fn load(writer: &Writer, checkpoint_store: &CheckpointStore, piece: &Piece) -> Result<(), Failure> {
+fn load(
+    writer: &Writer,
+    checkpoint_store: &CheckpointStore,
+    piece: &Piece,
+) -> Result<u64, Failure> {
     let (mut rows, mut changes) = (checkpoint_store.read(piece), Vec::new());
     if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES as u64 {
         while changes.len() < SMALL_PIECE_BYTES {
             match rows.next_row()? {
                 Some((_, None)) if planted!("a-restore-keeps-deleted-rows") => {}
                 Some((key, value)) => put_row(&mut changes, key, value),
-                None => return Ok(writer.change(piece.table, || rows_in(&changes))?),
+                None => return Ok(writer.change(piece.table, || rows_in(&changes)).map(|()| 0)?),
             }
         }
     }

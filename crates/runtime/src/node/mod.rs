@@ -449,7 +449,13 @@ impl Node {
             store: &ledger.checkpoint_store,
             gateway: &self.gateway,
         };
-        let start = self.prepare_replica(ledger, (identity, id), outset, &settings);
+        let start = async {
+            tokio::select! {
+                biased;
+                never = ledger.state_stores.give_way_to(identity.layout.slots_of(id.shard)) => match never {},
+                started = self.prepare_replica(ledger, (identity, id), outset, &settings) => started,
+            }
+        };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());

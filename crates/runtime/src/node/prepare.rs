@@ -105,6 +105,12 @@ impl Node {
                 (futures::future::ok(check.await?).boxed(), self.join_settings(watch).await?)
             }
         };
+        // Nobody is going to make room in a command's temporary folder.
+        if self.only_replays {
+            let state_store = ledger.state_stores.of(identity, id.shard).await?;
+            let room = checkpoint::Room::whole(self.own.dir.clone());
+            Box::pin(checkpoint::restore_within(&state_store, store, configuration, room)).await?;
+        }
         if occasion == Occasion::ColdStart {
             warm_up_or_start_over(ledger, &self.config, identity, id).await?;
         }

@@ -199,6 +199,9 @@ pub struct Preparation {
     pub stage: Stage,
     /// The node's build, unless it cannot read its own file.
     pub build: Option<String>,
+    /// Whether it is failing because its disk has no room for its new slots.
+    #[serde(default)]
+    pub lacks_room: bool,
 }
 
 /// A step in getting ready for a configuration.

@@ -77,10 +77,14 @@ impl Tables {
         }
     }
 
-    /// Each file is kept open, and is in the label.
+    /// Each file is kept open, and is in the label. A table begins to append only if there is room for some.
     fn has_too_many_files(&self, table: TableId) -> bool {
-        let most_files = (self.database.file_limit / 4).min(MOST_FILES) as usize;
-        self.appended.of(table).files() > most_files / self.appending_tables()
+        let most_files = self.database.open_files.share().min(MOST_FILES) as usize;
+        let pile = self.appended.of(table);
+        match pile.is_on() {
+            true => pile.files() > most_files / self.appending_tables(),
+            false => self.appending_tables() >= most_files / LEAST_FILES_WITH_RUNS,
+        }
     }
 
     /// Judges, after a checkpoint, whether a table should append from now on.

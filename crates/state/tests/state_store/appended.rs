@@ -351,7 +351,8 @@ fn a_missing_short_or_foreign_row_file_is_refused_when_embedded_and_set_aside_in
         let refusal = open(folder.path(), &narrow_identity(), MEMORY_BYTES).err().unwrap();
         assert!(refusal.to_string().contains("are corrupt: the row file 0-"), "{refusal}");
         let store = open(folder.path(), &in_cluster(narrow_identity()), MEMORY_BYTES).unwrap();
-        assert!(is_blank(&store) && folder.path().join("set-aside/rows").exists());
+        assert!(is_blank(&store) && folder.path().join("set-aside/label").exists());
+        assert!(!folder.path().join("set-aside/rows").exists(), "their restore needs the room");
     }
 }
 

@@ -3,6 +3,7 @@
 mod files;
 mod lanes;
 mod lost_files;
+mod room;
 mod verdicts;
 mod zones;
 

@@ -43,6 +43,8 @@ const MEMORY_PARTS: u64 = 4;
 /// Changes up to this size pass through memory, which keeps the cache warm. It is their size as
 /// rows, which can be a thousand times what the checkpoint store holds.
 const SMALL_PIECE_BYTES: usize = 15 << 20;
+/// A restore that can be refused looks at the disk after so much of rows.
+const ROOM_CHECK_BYTES: usize = 1 << 20;
 
 /// Brings the state store to the newest complete checkpoint, reading only what it lacks, and
 /// returns that checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to
@@ -386,7 +388,7 @@ fn load_patiently(
     cancelled: &CancellationToken,
 ) -> Result<u64, Failure> {
     let mut backoff = Backoff::new(STEP);
-    let load = |piece: &Piece| load(writer, checkpoint_store, piece);
+    let load = |piece: &Piece| load(writer, checkpoint_store, piece, gauge);
     while !cancelled.is_cancelled() {
         let mut planned = Some(piece);
         let loaded = around_damage(checkpoint_store, |store| match planned.take() {
@@ -408,6 +410,7 @@ fn load(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     piece: &Piece,
+    gauge: Option<&Gauge>,
 ) -> Result<u64, Failure> {
     let (mut rows, mut changes) = (checkpoint_store.read(piece), Vec::new());
     if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES as u64 {
@@ -422,8 +425,14 @@ fn load(
     let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
     rows_in(&changes).try_for_each(|(key, value)| load.push(key, value))?;
     drop(changes);
+    let mut unchecked_bytes = 0;
     while let Some((key, value)) = rows.next_row()? {
         load.push(key, value)?;
+        unchecked_bytes += key.len() + value.map_or(0, <[u8]>::len);
+        if let Some(gauge) = gauge.filter(|_| unchecked_bytes > ROOM_CHECK_BYTES) {
+            gauge.check()?;
+            unchecked_bytes = 0;
+        }
     }
     Ok(load.finish()?)
 }

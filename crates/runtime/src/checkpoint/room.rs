@@ -18,7 +18,7 @@ const RESERVE_PARTS: u64 = 8;
 /// A restore would not fit on the disk.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "the tables need about {} MiB on the disk of {}, and it has {} MiB for them; make room there, or use a larger disk",
+    "the tables need at least {} MiB on the disk of {}, and it has {} MiB for them; make room there, or use a larger disk",
     needed_bytes.div_ceil(1 << 20),
     folder.display(),
     free_bytes >> 20
@@ -70,6 +70,8 @@ pub(super) struct Gauge {
     room: Room,
     /// What the state store had on the disk before.
     held_bytes: u64,
+    /// That, and what was free then.
+    had_bytes: u64,
     tables: Mutex<BTreeMap<TableId, Tally>>,
 }
 
@@ -97,7 +99,13 @@ impl Gauge {
         for piece in pieces {
             tables.entry(piece.table).or_default().waiting_bytes += piece.bytes;
         }
-        Gauge { room, held_bytes, tables: Mutex::new(tables) }
+        let had_bytes = held_bytes.saturating_add(room.free_bytes());
+        Gauge { room, held_bytes, had_bytes, tables: Mutex::new(tables) }
+    }
+
+    /// Fails once the reserve is touched. The first pieces are loaded side by side, before any has given a measure.
+    pub fn check(&self) -> Result<(), NoRoom> {
+        if self.room.is_spare() { Ok(()) } else { Err(self.refusal()) }
     }
 
     /// Runs `load`, which says what it has written, unless the pieces that have yet to begin will not fit.
@@ -132,8 +140,8 @@ impl Gauge {
         });
         NoRoom {
             folder: self.room.folder.clone(),
-            needed_bytes: used_bytes + missing_bytes,
-            free_bytes: used_bytes.saturating_add(self.room.free_bytes()),
+            needed_bytes: (used_bytes + missing_bytes).max(self.had_bytes.saturating_add(1 << 20)),
+            free_bytes: self.had_bytes,
         }
     }
 

@@ -270,7 +270,7 @@ fn a_writer_can_change_nothing_once_there_is_a_newer_one() {
     load.push(&key(0, 1), Some(&[1])).unwrap();
     drop(rig.store.writer());
     let attempts = [
-        load.finish(),
+        load.finish().map(drop),
         rig.writer.change(TableId(0), || rows(&changes)),
         rig.writer.commit(Epoch(9)),
     ];

@@ -302,7 +302,7 @@ impl CheckpointStore {
         self.put_documents(documents).await?;
         self.objects
             .once()
-            .put(&manifest_path(manifest.epoch()), document::encode(&manifest))
+            .put(&manifest_path(manifest.epoch()), self.objects.encode(&manifest))
             .await?;
         Ok(manifest)
     }

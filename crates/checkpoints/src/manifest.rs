@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::layer::LayerName;
 use super::part::part_name;
 use super::topics::TopicsFile;
-use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, PARTS, Result, document};
+use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, PARTS, Result};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,7 +141,7 @@ impl CheckpointStore {
                 Ok(Some(manifest)) => {
                     self.objects
                         .once()
-                        .create(&manifest_path(epoch), document::encode(&manifest))
+                        .create(&manifest_path(epoch), self.objects.encode(&manifest))
                         .await?;
                     tracing::info!(%epoch, "completed a checkpoint that lacked only its manifest");
                     return Ok(true);
@@ -165,7 +165,7 @@ impl CheckpointStore {
             None => Some(self.first_manifest().await?),
         };
         let Some(manifest) = manifest.filter(|it| it.epoch() == epoch) else { return Ok(None) };
-        self.objects.once().put(&manifest_path(epoch), document::encode(&manifest)).await?;
+        self.objects.once().put(&manifest_path(epoch), self.objects.encode(&manifest)).await?;
         Ok(Some(manifest))
     }
 

@@ -10,7 +10,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::erased::{
-    KEY_PREFIX_BYTES, TableId, TableSchema, prefetch_after, table_of, table_scope,
+    KEY_PREFIX_BYTES, TableId, TableSchema, capacity_bytes, prefetch_after, table_of, table_scope,
 };
 use crate::packed::PackedKeys;
 use crate::stored::{PADDING_BYTES, Padded};
@@ -79,6 +79,10 @@ impl KeySet {
     /// How many keys and bytes it has in all.
     pub fn extent(&self) -> (usize, usize) {
         (self.all.len(), self.bytes.len())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + capacity_bytes(&self.all) + self.lookup.allocation_size()
     }
 
     /// Goes back to an earlier [extent](Self::extent), and selects nothing.

@@ -37,6 +37,10 @@ impl Values {
         self.0.len()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.0.capacity()
+    }
+
     #[inline]
     pub fn truncate(&mut self, bytes: usize) {
         self.0.truncate(bytes);

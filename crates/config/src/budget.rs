@@ -107,6 +107,7 @@ impl Budget {
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
             batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
             ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
+            window_bytes: wanted.window_bytes.min(self.memory_bytes / 16),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
             lane_buffer_bytes: self.memory_bytes / 16 / self.lanes,
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),

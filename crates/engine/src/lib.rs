@@ -64,7 +64,7 @@ pub use posted::request_keys::{KeyRecords, RestoredKeys};
 pub use replica::Replica;
 pub use report::{Awaited, Report, StreamCounts, TimersReport, Trace, Wait};
 pub use setup::{Issuer, Setup};
-pub use spill::{Spill, SpillStore};
+pub use spill::{Spill, SpillStore, join};
 pub use timers::{FoundTimers, TimerSearch};
 pub use topics::courier::PRODUCE_PATIENCE;
 pub use topics::{Shown, TopicsPart};

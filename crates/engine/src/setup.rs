@@ -75,7 +75,11 @@ impl Setup {
     /// hold several at once.
     pub(crate) fn spill_if_huge(&self, body: impl Into<Spillable>) -> Spillable {
         let body = body.into();
-        if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
+        if self.is_huge(body.len()) { self.spill.keep(body) } else { body }
+    }
+
+    pub(crate) fn is_huge(&self, bytes: usize) -> bool {
+        bytes > 2 * self.layout.limits.slice_bytes
     }
 
     /// What one batch's events, outcomes, results or emitted records may each take in memory. The

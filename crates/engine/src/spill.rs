@@ -13,8 +13,20 @@ pub trait SpillStore: Send + Sync {
     /// Returns the same bytes, wherever it has put them.
     fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes;
 
+    /// As [`keep`](Self::keep), for pieces that are to lie end to end. A store should not join them in memory.
+    fn keep_joined(self: Arc<Self>, pieces: &[Spillable]) -> Bytes {
+        self.keep(join(pieces))
+    }
+
     /// So many kept bytes are about to be read, which may bring them back into memory.
     fn note_reading(&self, bytes: usize);
+}
+
+/// A copy of some pieces, end to end.
+pub fn join(pieces: &[Spillable]) -> Bytes {
+    let mut joined = Vec::with_capacity(pieces.iter().map(Spillable::len).sum());
+    pieces.iter().for_each(|piece| piece.read(|piece| joined.extend_from_slice(piece)));
+    joined.into()
 }
 
 /// Lets the shell move bytes out of memory. To the engine it is the identity function.
@@ -43,15 +55,20 @@ impl Spill {
         kept.into()
     }
 
+    /// Returns the pieces end to end, which may never have been in memory together.
+    pub(crate) fn keep_joined(&self, pieces: &[Spillable]) -> Spillable {
+        let store = self.0.clone().filter(|_| pieces.iter().any(|piece| !piece.is_empty()));
+        store.map_or_else(|| join(pieces), |store| store.keep_joined(pieces)).into()
+    }
+
     /// Keeps pieces in one file if they take more than `room_bytes`, as each may be too small for its own.
     pub(crate) fn keep_together(&self, pieces: Vec<&mut Spillable>, room_bytes: usize) {
-        let bytes = pieces.iter().map(|piece| piece.len()).sum();
+        let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
         if self.0.is_none() || bytes <= room_bytes {
             return;
         }
-        let mut joined = Vec::with_capacity(bytes);
-        pieces.iter().for_each(|piece| piece.read(|piece| joined.extend_from_slice(piece)));
-        let (joined, mut start) = (self.keep(joined), 0);
+        let joined = self.keep_joined(&Vec::from_iter(pieces.iter().map(|piece| (*piece).clone())));
+        let mut start = 0;
         for piece in pieces {
             *piece = joined.slice(start..start + piece.len());
             start += piece.len();

@@ -5,6 +5,9 @@ use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
 /// About what a declared key takes beside its bytes, in its lane and at its owner.
 pub const KEY_OVERHEAD_BYTES: usize = 48;
 
+/// About what a key takes at the hub, with its slot, its write and a small row before and after.
+pub const HUB_KEY_BYTES: usize = 128;
+
 /// Outcomes and results of up to this size each are allowed for in the number of a batch's events.
 /// Larger ones are spilled to disk.
 pub const USUAL_OUTCOME_BYTES: usize = 512;
@@ -65,6 +68,11 @@ impl Limits {
     /// those of so many `keys`, in one of so many `ranges`.
     pub fn kept_bytes(&self, keys: usize, ranges: usize) -> usize {
         (self.slice_bytes / 4 / ranges).max(4 * self.small_row_bytes * keys)
+    }
+
+    /// A range stores about this much of large early returns before its shard may make room.
+    pub fn stored_bytes(&self) -> usize {
+        self.slice_bytes / 8
     }
 
     /// The hub asks for about so many missed rows in one round.

@@ -34,6 +34,9 @@ pub struct Settings {
     /// Payloads that come before they are needed are dropped, and asked for later, while this many
     /// bytes of them wait. Batches of later epochs likewise wait to be declared.
     pub ahead_bytes: usize,
+    /// What the hub, and likewise an owner, may hold of the epochs that it works on, beside the newest. What
+    /// each keeps of finished epochs for the window gets as much again. It is all lanes' together.
+    pub window_bytes: usize,
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
     /// All of a lane's partitions are paused once they have this many, as each may overshoot.
@@ -107,6 +110,7 @@ impl Default for Settings {
             batch_work_bytes: 16 << 20,
             rows_per_job: 2048,
             ahead_bytes: 256 << 20,
+            window_bytes: 2 << 30,
             source_buffer_bytes: 2 << 20,
             lane_buffer_bytes: 256 << 20,
             read_buffer_bytes: 32 << 20,

@@ -65,6 +65,22 @@ impl Spillable {
         check(&self.0[range])
     }
 
+    /// Whether both are the very same bytes, and not just equal.
+    pub fn is_same(&self, other: &Spillable) -> bool {
+        std::ptr::eq(&self.0[..], &other.0[..])
+    }
+
+    /// Where a part of them begins.
+    #[inline]
+    pub fn start_of(&self, part: &[u8]) -> usize {
+        part.as_ptr().addr() - self.0.as_ptr().addr()
+    }
+
+    /// A part of them that is sure to stay as it is: a checked copy if they are spilled.
+    pub fn copy_of(&self, part: &[u8]) -> Bytes {
+        Spillable(self.0.slice_ref(part)).into_memory()
+    }
+
     /// Whether they are in a file, and so take no memory.
     pub fn is_spilled(&self) -> bool {
         FILE_COUNT.load(Ordering::Acquire) > 0 && find(&self.0).is_some()

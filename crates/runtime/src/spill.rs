@@ -15,7 +15,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::SpillStore;
+use ledgerline_engine::{SpillStore, join};
+use ledgerline_protocol::Spillable;
 use ledgerline_protocol::spilled::{SpillFile, Spilled};
 use ledgerline_support::Inputs;
 use memmap2::{Mmap, UncheckedAdvice};
@@ -52,27 +53,11 @@ pub(crate) struct Spiller {
 
 impl SpillStore for Spiller {
     fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes {
-        let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
-        // Only a simulation has a share that is smaller than that.
-        if !fits && bytes.len() >= LEAST_FILE_BYTES.min(self.memory_bytes) {
-            tracing::debug!(bytes = bytes.len(), "spilling to a file");
-            self.gauge.note_large_rows();
-            let mapped =
-                self.new_file().and_then(|mut file| self.clone().keep_in(&mut file, &bytes));
-            let refused_bytes = if mapped.is_err() { bytes.len() } else { 0 };
-            let was_failing = self.refused_bytes.swap(refused_bytes, Relaxed) > 0;
-            match mapped {
-                Ok(mapped) => return mapped,
-                Err(_) if was_failing => {}
-                Err(error) => tracing::warn!(
-                    "cannot spill large rows or results to {}: {error}. They stay in memory, \
-                     and the node waits once that is full; make room on that disk",
-                    self.dir.display()
-                ),
-            }
-        }
-        self.used_bytes.fetch_add(bytes.len(), Relaxed);
-        Bytes::from_owner(Counted(bytes, self))
+        self.move_to_file(&[bytes.clone().into()]).unwrap_or_else(|| self.count(bytes))
+    }
+
+    fn keep_joined(self: Arc<Self>, pieces: &[Spillable]) -> Bytes {
+        self.move_to_file(pieces).unwrap_or_else(|| self.count(join(pieces)))
     }
 
     /// A reader can fault pages in faster than the periodic sweep releases them, above all one that
@@ -110,13 +95,40 @@ impl Spiller {
         self.new_file().and_then(write).inspect(|_| self.refused_bytes.store(0, Relaxed)).is_err()
     }
 
+    /// `None` if the pieces are to stay in memory.
+    fn move_to_file(self: &Arc<Self>, pieces: &[Spillable]) -> Option<Bytes> {
+        let bytes: usize = pieces.iter().map(Spillable::len).sum();
+        let fits = self.used_bytes.load(Relaxed) + bytes <= self.memory_bytes;
+        // Only a simulation has a share that is smaller than that.
+        if fits || bytes < LEAST_FILE_BYTES.min(self.memory_bytes) {
+            return None;
+        }
+        tracing::debug!(bytes, "spilling to a file");
+        self.gauge.note_large_rows();
+        let mapped = self.new_file().and_then(|mut file| self.clone().keep_in(&mut file, pieces));
+        let refused_bytes = if mapped.is_err() { bytes } else { 0 };
+        let was_failing = self.refused_bytes.swap(refused_bytes, Relaxed) > 0;
+        if let Some(error) = mapped.as_ref().err().filter(|_| !was_failing) {
+            tracing::warn!(
+                "cannot spill large rows or results to {}: {error}. They stay in memory, \
+                 and the node waits once that is full; make room on that disk",
+                self.dir.display()
+            );
+        }
+        mapped.ok()
+    }
+
+    fn count(self: Arc<Self>, bytes: Bytes) -> Bytes {
+        self.used_bytes.fetch_add(bytes.len(), Relaxed);
+        Bytes::from_owner(Counted(bytes, self))
+    }
+
     fn new_file(&self) -> io::Result<File> {
         std::fs::create_dir_all(&self.dir).and_then(|()| tempfile::tempfile_in(&self.dir))
     }
 
-    fn keep_in(self: Arc<Self>, file: &mut File, bytes: &[u8]) -> io::Result<Bytes> {
-        let checksums = bytes.chunks(BLOCK_BYTES).map(xxh3_64).collect();
-        bytes.chunks(WRITE_BYTES).try_for_each(|chunk| file.write_all(chunk))?;
+    fn keep_in(self: Arc<Self>, file: &mut File, pieces: &[Spillable]) -> io::Result<Bytes> {
+        let checksums = write_out(pieces, file)?;
         #[expect(unsafe_code, reason = "the file has no name, and nothing writes to it again")]
         let map = Arc::new(unsafe { Mmap::map(&*file) }?);
         let mut mapped = self.mapped.lock();
@@ -129,7 +141,7 @@ impl Spiller {
         mapped.push(Arc::downgrade(&map));
         drop(mapped);
         // A thread that spills is often copying bytes that were spilled earlier.
-        self.note_reading(bytes.len());
+        self.note_reading(map.len());
         Ok(Bytes::from_owner(Spilled::new(Arc::new(Mapped { map, checksums, spiller: self }))))
     }
 
@@ -152,6 +164,28 @@ impl Spiller {
             let _ = unsafe { map.unchecked_advise(UncheckedAdvice::DontNeed) };
         }
     }
+}
+
+/// Writes pieces end to end, and returns the checksum of each block.
+fn write_out(pieces: &[Spillable], file: &mut File) -> io::Result<Vec<u64>> {
+    let (mut checksums, mut buffer) = (Vec::new(), Vec::with_capacity(WRITE_BYTES));
+    let mut write = |buffer: &mut Vec<u8>| {
+        checksums.extend(buffer.chunks(BLOCK_BYTES).map(xxh3_64));
+        file.write_all(buffer).map(|()| buffer.clear())
+    };
+    for piece in pieces {
+        let mut start = 0;
+        while start < piece.len() {
+            let end = piece.len().min(start + WRITE_BYTES - buffer.len());
+            piece.slice(start..end).read(|bytes| buffer.extend_from_slice(bytes));
+            if buffer.len() == WRITE_BYTES {
+                write(&mut buffer)?;
+            }
+            start = end;
+        }
+    }
+    write(&mut buffer)?;
+    Ok(checksums)
 }
 
 struct Mapped {
@@ -208,7 +242,7 @@ mod tests {
     use ledgerline_api::erased::StreamId;
     use ledgerline_checkpoints::Delta;
     use ledgerline_engine::Spill;
-    use ledgerline_protocol::{Epoch, LaneId, Message, Partition, Reply, Results, Spillable};
+    use ledgerline_protocol::{Epoch, LaneId, Message, Partition, Reply, Results};
 
     use super::*;
 
@@ -218,7 +252,7 @@ mod tests {
     impl SpillStore for Reachable {
         fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes {
             let mut file = tempfile::tempfile().unwrap();
-            let kept = self.0.clone().keep_in(&mut file, &bytes).unwrap();
+            let kept = self.0.clone().keep_in(&mut file, &[bytes.into()]).unwrap();
             self.1.lock().push(file);
             kept
         }
@@ -246,7 +280,7 @@ mod tests {
         // With an entry here, that thread is never started.
         spiller.mapped.lock().push(Weak::new());
         let (mut file, rows) = (tempfile::tempfile().unwrap(), vec![7; 4 * SWEEP_EVERY_BYTES]);
-        let kept = Arc::new(spiller).keep_in(&mut file, &rows).unwrap();
+        let kept = Arc::new(spiller).keep_in(&mut file, &[rows.into()]).unwrap();
         let (rows, starts) = (Spillable::from(kept.clone()), (0..kept.len()).step_by(60_000));
         starts.for_each(|start| _ = rows.part(start..kept.len().min(start + 60_000)));
 
@@ -255,6 +289,20 @@ mod tests {
         let resident = own.split_whitespace().skip_while(|word| *word != "Rss:").nth(1);
         let resident_bytes = resident.unwrap().parse::<usize>().unwrap() << 10;
         assert!(resident_bytes <= 2 * SWEEP_EVERY_BYTES, "{resident_bytes} bytes are mapped");
+    }
+
+    #[test]
+    fn pieces_of_any_sizes_are_kept_end_to_end() {
+        let dir = tempfile::tempdir().unwrap();
+        let gauge = MemoryGauge::new(1 << 30);
+        let spiller = Arc::new(Spiller::new(dir.path().into(), 0, gauge, Inputs::new().0));
+        let sizes = [3, 0, WRITE_BYTES - 3, 1, 3 * WRITE_BYTES + 5, BLOCK_BYTES];
+        let pieces = sizes.map(|size| Spillable::from(Vec::from_iter((0..size).map(|n| n as u8))));
+        let once = Spillable::from(spiller.clone().keep_joined(&pieces));
+        let twice =
+            Spillable::from(spiller.keep_joined(&[once.slice(0..9), once.slice(9..once.len())]));
+        assert!(once.is_spilled() && twice.is_spilled());
+        assert_eq!(twice.into_memory(), join(&pieces));
     }
 
     #[test]

@@ -172,6 +172,9 @@ impl Scenario {
         for (settings, _) in &mut scenario.settings {
             settings.rows_per_job = dice.pick(&[0, 0, 8, settings.rows_per_job]);
         }
+        for (settings, _) in &mut scenario.settings {
+            settings.window_bytes = usual_or(dice, settings.window_bytes, &[0, 2_000, 50_000]);
+        }
         scenario
     }
 

@@ -42,7 +42,7 @@ pub use crate::fields::unions::{field_mark, open_branch, open_only_record};
 pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
 pub use crate::frame::{
     EventHead, Frame, FrameCall, FrameGuard, FrameSettings, Misfit, POISON, Progress, RowWrite,
-    Ruling, Slot, TableSet, Unguarded,
+    Ruling, Shelf, Slot, TableSet, Unguarded, capacity_bytes,
 };
 pub use crate::keys::StoredKeys;
 pub use crate::numbers::{json_numbers, without_exponent};

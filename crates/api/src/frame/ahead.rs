@@ -36,7 +36,7 @@ impl Frame {
             return;
         }
         prefetch_after(&self.events, self.events.len(), 1);
-        prefetch_after(&self.packed, self.packed.len(), 3);
+        prefetch_after(&self.packed.own, self.packed.own.len(), 3);
         prefetch_after(&self.uses, self.uses.len(), 1);
         prefetch_after(&self.rows, self.rows.len(), 1);
         self.work.keys.prefetch_after(self.uses.len());
@@ -51,7 +51,7 @@ impl Frame {
         }
         let (event, writes) = (&self.events[index], &self.work.writes);
         prefetch_after(&self.events, index, 1);
-        prefetch_after(&self.packed, event.packed.start as usize, 3);
+        prefetch_after(&self.packed.own, event.packed.start as usize, 3);
         prefetch_after(&self.uses, event.keys.start as usize, 1);
         self.work.keys.prefetch_after(event.keys.start as usize);
         prefetch_after(&writes.all, writes.all.len(), 2);

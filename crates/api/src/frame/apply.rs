@@ -3,6 +3,7 @@
 use std::sync::PoisonError;
 
 use super::guard::RowsByKey;
+use super::memory::PackedEvents;
 use super::overlay::Changed;
 use super::{
     Done, Frame, FrameCall, FrameGuard, POISON, Progress, Row, Ruling, Slot, narrow, widen,
@@ -24,6 +25,8 @@ const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
 const PREPARED_BYTES: u32 = 8 << 20;
 /// An event may leave so many bytes behind that it has only looked up, or has put and replaced.
 const SPARE_BYTES: usize = 2048;
+/// Once a frame has this much of that, its events may leave no more behind than they write.
+const MOST_GARBAGE_BYTES: usize = 1 << 20;
 
 impl Frame {
     /// Unpacks the events of the streams that [allow it](crate::ApplicationBuilder::parse_ahead), so that
@@ -39,10 +42,10 @@ impl Frame {
             if !stream.parses_ahead() || event.prepared.is_some() {
                 continue;
             }
-            if event.packed.end > PREPARED_BYTES {
+            if event.packed.end > PREPARED_BYTES || event.shelf != PackedEvents::NO_SHELF {
                 break;
             }
-            let packed = &self.packed[widen(&event.packed)];
+            let packed = &self.packed.own[widen(&event.packed)];
             let Some(tail) = Tail::read(&packed[event.tail as usize..], event.keys.len()) else {
                 continue;
             };
@@ -125,7 +128,7 @@ impl Frame {
     ) -> Progress {
         let Frame { application, settings, rows, work, overlay, .. } = self;
         let event = &mut self.events[index];
-        let packed = &self.packed[widen(&event.packed)];
+        let packed = self.packed.take(event);
         let uses = &self.uses[widen(&event.keys)];
         work.keys.select(widen(&event.keys));
         work.writes.begin(uses.iter().map(|slot| rows[slot.0 as usize].place));
@@ -192,7 +195,8 @@ impl Frame {
     /// Points the slots at what the event that has just run has written.
     #[inline(always)]
     pub(super) fn commit(&mut self, event: usize) {
-        if !self.is_plain || self.work.writes.added_bytes() > SPARE_BYTES {
+        let added_bytes = self.work.writes.added_bytes();
+        if !self.is_plain || added_bytes > self.spare_bytes() {
             return self.commit_any(event);
         }
         let Work { keys, writes, .. } = &self.work;
@@ -206,11 +210,20 @@ impl Frame {
             bytes = bytes.wrapping_add(written_bytes).wrapping_add(change.after.bytes());
         }
         self.produced_bytes += bytes;
+        self.garbage_bytes += added_bytes.saturating_sub(bytes + size_of::<u64>() * uses.len());
+    }
+
+    /// What the next event may leave behind.
+    #[inline(always)]
+    fn spare_bytes(&self) -> usize {
+        if self.garbage_bytes < MOST_GARBAGE_BYTES { SPARE_BYTES } else { 0 }
     }
 
     #[inline(never)]
     pub(super) fn commit_any(&mut self, event: usize) {
         self.drop_garbage();
+        let added_bytes = self.work.writes.added_bytes() + self.work.keys.unnamed_bytes();
+        let mut kept_bytes = 0;
         let Frame { application, settings, rows, overlay, work: Work { keys, writes, .. }, .. } =
             self;
         let uses = &self.uses[widen(&self.events[event].keys)];
@@ -227,6 +240,7 @@ impl Frame {
             }
             let is_captured = settings.captured.contains(table.id());
             self.produced_bytes += key.len() + change.after.bytes();
+            kept_bytes += key.len() + change.after.bytes() + size_of::<u64>();
             self.produced_bytes += if is_captured { change.before.bytes() } else { 0 };
             let named = uses.get(index).copied();
             let slot = named.unwrap_or_else(|| {
@@ -252,19 +266,21 @@ impl Frame {
         if unnamed > 1 {
             overlay.sort_last(unnamed, keys);
         }
+        self.garbage_bytes += added_bytes.saturating_sub(2 * kept_bytes);
     }
 
     /// Frees what the event that has just run has only looked up, or has put and replaced, if that is much.
     fn drop_garbage(&mut self) {
+        let spare_bytes = self.spare_bytes();
         let Work { keys, writes, .. } = &mut self.work;
         let added_bytes = writes.added_bytes() + keys.unnamed_bytes();
-        if added_bytes <= SPARE_BYTES {
+        if added_bytes <= spare_bytes {
             return;
         }
         let kept = |(index, row): (usize, Option<&[u8]>)| {
             keys.stored(index).len() + row.map_or(0, <[u8]>::len) + size_of::<u64>()
         };
-        if added_bytes <= SPARE_BYTES + 2 * writes.iter().map(kept).sum::<usize>() {
+        if added_bytes <= spare_bytes + 2 * writes.iter().map(kept).sum::<usize>() {
             return;
         }
         let named = writes.named();

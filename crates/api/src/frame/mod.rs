@@ -11,6 +11,7 @@
 mod ahead;
 mod apply;
 mod guard;
+mod memory;
 mod overlay;
 mod scouts;
 mod view;
@@ -21,6 +22,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::guard::{FrameCall, FrameGuard, POISON, Ruling, Unguarded};
+use self::memory::PackedEvents;
+pub use self::memory::{Shelf, capacity_bytes};
 pub(crate) use self::overlay::Overlay;
 use self::scouts::Scouts;
 use crate::erased::stream::{Runners, Work};
@@ -131,8 +134,7 @@ pub struct Frame {
     application: Arc<Application>,
     settings: FrameSettings,
     events: Vec<Event>,
-    /// The packed events, end to end.
-    packed: Vec<u8>,
+    packed: PackedEvents,
     /// The slot of each key that an event names. Those keys are the first of `work`.
     uses: Vec<Slot>,
     rows: Vec<Row>,
@@ -144,6 +146,8 @@ pub struct Frame {
     outcomes: Vec<u8>,
     done: Vec<Done>,
     produced_bytes: usize,
+    /// About what its events have left behind that they had only looked up, or had put and replaced.
+    garbage_bytes: usize,
     expiring: TableSet,
     ordered: TableSet,
     /// Whether no write needs more than its slot to be pointed at it: it has no scopes, deadlines or feeds.
@@ -154,7 +158,9 @@ pub struct Frame {
 
 struct Event {
     head: EventHead,
+    /// Where its packed form is, on its shelf or else among the frame's own.
     packed: Range<u32>,
+    shelf: u16,
     /// Where its keys end in its packed form.
     tail: u32,
     keys: Range<u32>,
@@ -192,7 +198,7 @@ impl Frame {
             application,
             settings: FrameSettings::default(),
             events: Vec::new(),
-            packed: Vec::new(),
+            packed: PackedEvents::default(),
             uses: Vec::new(),
             rows: Vec::new(),
             work: Work::default(),
@@ -202,6 +208,7 @@ impl Frame {
             outcomes: Vec::new(),
             done: Vec::new(),
             produced_bytes: 0,
+            garbage_bytes: 0,
             is_plain: false,
             runners: Mutex::default(),
         }
@@ -221,6 +228,7 @@ impl Frame {
         self.outcomes.clear();
         self.done.clear();
         self.produced_bytes = 0;
+        self.garbage_bytes = 0;
         self.is_plain = self.expiring.is_empty() && settings.captured.is_empty();
         self.runners.get_mut().unwrap_or_else(PoisonError::into_inner).clear();
     }
@@ -301,11 +309,12 @@ impl Frame {
             work.keys.truncate(extent);
             return Err(Misfit);
         }
-        let start = self.packed.len();
-        self.packed.extend_from_slice(packed);
+        let start = self.packed.own.len();
+        self.packed.own.extend_from_slice(packed);
         self.events.push(Event {
             head,
-            packed: narrow(start..self.packed.len()),
+            packed: narrow(start..self.packed.own.len()),
+            shelf: PackedEvents::NO_SHELF,
             tail: tail as u32,
             keys: narrow(keys),
             is_oversized: false,

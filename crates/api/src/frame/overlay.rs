@@ -62,6 +62,13 @@ impl Overlay {
         self.parents.clear();
     }
 
+    pub(super) fn memory_bytes(&self) -> usize {
+        // Each list of siblings has room for four rows at least, and for twice its own at most.
+        let siblings = (4 * self.parents.len() + 2 * self.sorted) * size_of::<Changed>();
+        let tables = self.by_key.allocation_size() + self.parents.allocation_size();
+        tables + siblings + super::capacity_bytes(&self.changed)
+    }
+
     /// The slot of a key. If that is new, it gets the one that `slot` gives.
     #[inline]
     pub(super) fn slot_of(

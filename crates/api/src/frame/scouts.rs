@@ -11,6 +11,7 @@
 //! then run just once, but what they write may send a later event elsewhere than its scout went.
 //! While such surprises come close together, every event is scouted, over a distance that grows.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use super::{Frame, FrameGuard, Progress, Slot, widen};
@@ -97,7 +98,7 @@ impl Frame {
         if self.scouts.scoutings.is_empty() {
             self.scouts.scoutings = vec![0; self.events.len()];
             self.scouts.expected = (0..self.events.len())
-                .filter(|&event| self.may_miss(self.packed_keys(event).0))
+                .filter(|&event| self.may_miss(&self.packed_of(event)))
                 .collect();
         }
     }
@@ -163,12 +164,12 @@ impl Frame {
     fn admits(&self, event: usize, doubts: &BTreeSet<Slot>) -> bool {
         !self.uses[widen(&self.events[event].keys)].iter().any(|slot| doubts.contains(slot))
             || self.reads_in_scope(event)
-            || self.packed_keys(event).rules() == Rules::First
+            || PackedKeys(&self.packed_of(event)).rules() == Rules::First
     }
 
     /// Whether an event's handler may itself look rows up. A scope of an index alone only serves its upkeep.
     fn reads_in_scope(&self, event: usize) -> bool {
-        self.scopes_of(self.packed_keys(event))
+        self.scopes_of(PackedKeys(&self.packed_of(event)))
             .any(|(table, reads)| reads && table.index().is_none())
     }
 
@@ -186,7 +187,7 @@ impl Frame {
         })
     }
 
-    fn packed_keys(&self, event: usize) -> PackedKeys<'_> {
-        PackedKeys(&self.packed[widen(&self.events[event].packed)])
+    fn packed_of(&self, event: usize) -> Cow<'_, [u8]> {
+        self.packed.get(&self.events[event])
     }
 }

@@ -122,7 +122,10 @@ impl Exchange {
         let is_full = self.unused_bytes >= context.settings().ahead_bytes;
         if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
             let body = body.map(|body| match name.step {
-                // These are held until every lane's have come.
+                // These are held until every lane's have come, so all lanes share the room.
+                Step::Work | Step::Emit | Step::EarlyReturn if is_full => {
+                    context.setup.spill.keep(body)
+                }
                 Step::Work | Step::Emit => context.setup.spill_if_over_share(body),
                 _ => context.setup.spill_if_huge(body),
             });

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Step};
+use ledgerline_protocol::limits::HUB_KEY_BYTES;
+use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Spillable, Step};
 
 use super::cells::LateReturn;
 use super::facts::Facts;
-use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, name};
+use super::mail::{Awaited, MISSHAPEN, Mail, name};
 use super::parts::Fork;
 use super::runner::SpareFrames;
 use super::shared::{self, Applied, Parcels, Run};
@@ -73,7 +74,8 @@ impl Host {
     /// Waits for the work of as many epochs as it has room for. Each lane keeps within its own node's
     /// memory, but all of them send here. What comes for a later epoch may be dropped, and asked for again.
     fn admit(&mut self, mail: &mut Mail, shard: &mut Shard) {
-        let (this, mut bytes) = (shard.context.shard().0, 0);
+        let this = shard.context.shard().0;
+        let (mut bytes, mut keys) = (0, 0);
         for (&epoch, duty) in &mut self.epochs {
             if !duty.has_begun && duty.awaited.is_none() {
                 let work = duty.lanes.iter().map(|lane| name(epoch, Step::Work, lane.0, this));
@@ -82,7 +84,9 @@ impl Host {
                 duty.awaited = Some(mail.expect(work.chain(supplies), shard));
             }
             bytes += duty.facts.bytes;
-            if bytes > shard.context.settings().ahead_bytes {
+            keys += duty.facts.keys;
+            let settings = shard.context.settings();
+            if bytes > settings.ahead_bytes || keys * HUB_KEY_BYTES > settings.window_bytes {
                 break;
             }
         }
@@ -102,14 +106,16 @@ impl Host {
         // Tickets go out in the order of the epochs.
         let waits = self.epochs.range(..epoch).next_back().is_some_and(|(_, it)| !it.has_begun);
         let Some(duty) = self.epochs.get_mut(&epoch).filter(|_| !waits) else { return Ok(()) };
-        let Some(mut payloads) = mail.collect(&mut duty.awaited, shard)? else { return Ok(()) };
+        let Some(mut payloads) = mail.collect_in_place(&mut duty.awaited, shard)? else {
+            return Ok(());
+        };
         let layout = shard.context.layout();
         let (ranges, each) =
             (usize::from(layout.ranges()), usize::from(layout.ranges() / layout.shards));
         let lanes = if duty.has_begun { 0 } else { duty.lanes.len() };
         let supplies = payloads.split_off(lanes);
         supplies.iter().all(|pieces| pieces.len() == each).then_some(()).ok_or(MISSHAPEN)?;
-        let supplies = supplies.into_iter().flatten();
+        let supplies = supplies.into_iter().flatten().map(Spillable::into_memory);
         if let Some((run, shards)) = duty.paused.take() {
             let first_ranges = shards.iter().map(|it| usize::from(it.0) * each);
             let answers = Vec::from_iter(first_ranges.flat_map(|it| it..it + each).zip(supplies));
@@ -121,8 +127,9 @@ impl Host {
         }
         duty.has_begun = true;
         shard.context.trace(epoch).borrowed = Some(shard.context.now);
-        let of_lane =
-            |(&lane, pieces): (&LaneId, Pieces)| pieces.into_iter().map(move |it| (lane, it));
+        let of_lane = |(&lane, pieces): (&LaneId, Vec<Spillable>)| {
+            pieces.into_iter().map(move |it| (lane, it))
+        };
         let work = duty.lanes.iter().zip(payloads).flat_map(of_lane);
         let work = Vec::from_iter(work.filter(|(_, piece)| !piece.is_empty()));
         let facts = duty.facts;

@@ -166,12 +166,14 @@ impl Passage {
             let spares = spares.clone();
             context.spawn_guarded(self.epoch, Urgency::RunsBeside, move |setup, guard| {
                 chunk.transactions = transactions.into_memory();
-                let ran = private::run(
+                let mut ran = private::run(
                     (setup, &spares, guard),
                     (facts, lane, room_bytes),
                     &chunk,
                     &by_range,
                 )?;
+                // Any number of chunks may wait for the batch's last.
+                ran.set_aside(share_bytes.max(setup.batch_share_bytes()), setup);
                 Ok(Product::Ran(lane, index, ran).into())
             });
         }
@@ -197,7 +199,7 @@ impl Passage {
             mail.send(name(epoch, Step::EarlyReturn, lane, to.0), pieces, shard)?;
         }
         let mut outcomes = Outcomes { bodies: vec![Vec::new(); 2], ..Outcomes::default() };
-        let own = Vec::from_iter(chunks.iter().map(|chunk| chunk.outcomes.bodies.clone()));
+        let own = Vec::from_iter(chunks.iter().map(|chunk| chunk.outcomes.bodies.clone().into()));
         Mail::compare(name(epoch, Step::OwnOutcomes, lane, lane), &own, shard)?;
         chunks.iter().for_each(|chunk| outcomes.body_of.extend_from_slice(&chunk.runner_of));
         chunks.into_iter().for_each(|chunk| add(&mut outcomes, 0, chunk.outcomes, false, shard));
@@ -225,7 +227,11 @@ fn set_aside(mut chunks: Vec<Chunk>, setup: &Setup) -> Vec<(Chunk, Spillable)> {
 }
 
 /// The pieces for one shard's ranges, from chunks that each have one for every range.
-fn for_shard<'a>(chunks: impl Iterator<Item = &'a Pieces>, to: ShardId, shard: &Shard) -> Pieces {
+fn for_shard<'a, Piece: Clone + 'a>(
+    chunks: impl Iterator<Item = &'a Vec<Piece>>,
+    to: ShardId,
+    shard: &Shard,
+) -> Vec<Piece> {
     let each = usize::from(shard.context.layout().ranges() / shard.context.layout().shards);
     chunks.flat_map(|all| all[usize::from(to.0) * each..][..each].iter().cloned()).collect()
 }

@@ -2,11 +2,11 @@
 
 use std::hint::select_unpredictable;
 
-use bytes::Bytes;
-use ledgerline_api::erased::{prefetch_after, prefetch_all, slot_of};
+use ledgerline_api::erased::{Front, prefetch_after, prefetch_all, slot_of};
+use ledgerline_protocol::Spillable;
 use ledgerline_protocol::codec::{Malformed, Reader, is_stored_key};
 
-use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
+use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL, Row};
 use super::mail::{Pieces, cut_at};
 use super::marks::{Mark, Marked, State};
 use crate::owner::rows::{Cold, RangeRows, RowHandle};
@@ -115,13 +115,13 @@ impl Marked {
     }
 
     /// Notes which rows the lanes have changed, and which they have passed to the hub.
-    pub fn take_early(&mut self, pieces: &[Bytes]) -> Result<(), Malformed> {
+    pub fn take_early(&mut self, pieces: &[Spillable]) -> Result<(), Malformed> {
         let Marked { cells, rows, appended, .. } = self;
         prefetch_all(cells);
         for piece in pieces {
-            rows.extend_from_slice(piece);
+            piece.read(|piece| rows.extend_from_slice(piece));
             let end = u32::try_from(rows.len()).expect("a range lends under 4 GiB in an epoch");
-            let mut reader = Reader(piece);
+            let mut reader = Reader(&rows[rows.len() - piece.len()..]);
             while !reader.is_empty() {
                 let start = end - reader.0.len() as u32;
                 let Mention { kind, cell, row } = Mention::read(&mut reader)?;
@@ -135,6 +135,68 @@ impl Marked {
                 let changed = (kind == Kind::Own, row_end - row.len() as u32..row_end);
                 mark.ok_or(NO_SUCH_CELL)?.note_return(changed);
             }
+        }
+        Ok(())
+    }
+
+    /// The same for returns that are too large to keep. They stay where they are, which may be on disk, and
+    /// are cut into parts of about `part_bytes`.
+    #[cold]
+    pub fn take_large_early(
+        &mut self,
+        pieces: &[Spillable],
+        part_bytes: usize,
+    ) -> Result<(), Malformed> {
+        self.are_early_rows_stored = true;
+        pieces.iter().try_for_each(|piece| {
+            piece.read(|bytes| {
+                let (mut reader, mut start) = (Reader(bytes), 0);
+                while !reader.is_empty() {
+                    let Mention { kind, cell, .. } = Mention::read(&mut reader)?;
+                    if kind == Kind::Copy {
+                        Mention::read(&mut reader)?;
+                    } else {
+                        let mark = self
+                            .cells
+                            .get_mut(cell as usize)
+                            .filter(|mark| mark.state == State::Read);
+                        mark.ok_or(NO_SUCH_CELL)?.note_return((kind == Kind::Own, 0..0));
+                    }
+                    let end = bytes.len() - reader.0.len();
+                    if end - start >= part_bytes || reader.is_empty() {
+                        self.unstored.push_back(piece.slice(start..end));
+                        start = end;
+                    }
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Stores the next of those parts, until they have `most_bytes`.
+    pub fn store_large_early(
+        &mut self,
+        store: &mut RangeRows,
+        most_bytes: usize,
+    ) -> Result<(), Malformed> {
+        let Marked { facts, keys, cells, handles, unstored, .. } = self;
+        let mut stored_bytes = 0;
+        while let Some(part) = unstored.pop_front_if(|_| stored_bytes <= most_bytes) {
+            stored_bytes += part.len();
+            part.read(|bytes| {
+                let (mut reader, mut rows) = (Reader(bytes), Vec::new());
+                while !reader.is_empty() {
+                    let Mention { kind, cell, row } = Mention::read(&mut reader)?;
+                    let cell = cell as usize;
+                    match kind {
+                        Kind::Own => rows.push((cells[cell].key(keys), handles[cell], row.row())),
+                        Kind::Copy => rows.push(appended_row(row, &mut reader, store)?),
+                        Kind::AtHub | Kind::Again => {}
+                    }
+                }
+                store.write(facts.epoch, rows.into_iter());
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -157,11 +219,7 @@ impl Marked {
             let mut by_key = Vec::with_capacity(appended.len());
             for &start in &*appended {
                 let mut reader = Reader(&rows[start as usize..]);
-                let key = Mention::read(&mut reader)?.row.row();
-                let key =
-                    key.filter(|key| is_stored_key(key) && store.slots().contains(&slot_of(key)));
-                let key = key.ok_or(Malformed("a key has come to another range"))?;
-                by_key.push((key, RowHandle::default(), Mention::read(&mut reader)?.row.row()));
+                by_key.push(appended_row(Mention::read(&mut reader)?.row, &mut reader, store)?);
             }
             store.write(facts.epoch, by_key.into_iter());
         }
@@ -181,6 +239,18 @@ impl Marked {
         store.write(facts.epoch, returned.fuse());
         outcome
     }
+}
+
+/// A write in a private scope. The reader is at its row.
+#[inline(always)]
+fn appended_row<'a>(
+    key: Front<'a>,
+    reader: &mut Reader<'a>,
+    store: &RangeRows,
+) -> Result<(&'a [u8], RowHandle, Row<'a>), Malformed> {
+    let key = key.row().filter(|key| is_stored_key(key) && store.slots().contains(&slot_of(key)));
+    let key = key.ok_or(Malformed("a key has come to another range"))?;
+    Ok((key, RowHandle::default(), Mention::read(reader)?.row.row()))
 }
 
 /// Picks cells with no branch, as their marks come in no order that a processor could learn.

@@ -3,6 +3,9 @@
 //! A look-up of anything else is a *miss*. The frame discards what the event did, and the hub asks the
 //! owners. An answer has about a slice's bytes at most, so it may leave some rows out, which are then
 //! missed again. It always has each range's first row and first page.
+//!
+//! A slice ends once it has learnt much, but one event may go on missing rows on its guesses. Further answers
+//! are then spilled, since asking for a row again would show in the payloads.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +17,8 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{LookUps, PackedKeys, Span, end_of, table_of, table_scope};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{Limits, Scan};
+use ledgerline_protocol::spilled::Opened;
+use ledgerline_protocol::{Limits, Scan, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cells::LateReturn;
@@ -28,16 +32,18 @@ const NOT_ASKED: Malformed = Malformed("a round has brought what was not asked f
 pub(super) struct LookedUp {
     seed: u64,
     /// The rows that were asked for by key, without their deadlines.
-    by_key: HashTable<(Bytes, Option<Bytes>)>,
+    by_key: HashTable<(Bytes, Option<Opened>)>,
     /// The rows of pages, and the stretches of keys that those have all rows of.
-    paged: BTreeMap<Bytes, Bytes>,
+    paged: BTreeMap<Bytes, Opened>,
     covered: Covered,
     has_missed: Cell<bool>,
     missed: RefCell<Missed>,
     /// What each range has been asked for.
     asked: Vec<(Vec<Bytes>, Vec<Scan>)>,
-    /// About the memory that all this takes.
+    /// About the size of all this.
     pub bytes: usize,
+    /// Once it spills, the rows that events have read and that are yet to be checked, by their addresses.
+    used: Option<RefCell<BTreeMap<usize, Opened>>>,
 }
 
 /// What has been missed since the last round, with repeats.
@@ -63,14 +69,25 @@ impl LookedUp {
             && missed.keys.len() < limits.slice_bytes / 2
     }
 
-    /// Asks each range for what has been missed. That does not depend on the order of the misses.
-    pub fn ask(&mut self, returns: &mut [LateReturn<Vec<u8>>], Setup { layout, .. }: &Setup) {
+    /// Asks each range for what has been missed. The order of the misses may differ between replicas, so only
+    /// a hub that `is_alone` goes by it. Only the first misses are sure, and an answer may leave the last out.
+    pub fn ask(
+        &mut self,
+        returns: &mut [LateReturn<Vec<u8>>],
+        is_alone: bool,
+        Setup { layout, .. }: &Setup,
+    ) {
         let Missed { keys, mut spans, .. } = self.missed.take();
         let all = Bytes::from(keys);
         let mut reader = Reader(&all);
         let mut keys = Vec::from_iter(std::iter::from_fn(|| reader.bytes().ok()));
-        keys.sort_unstable();
-        keys.dedup();
+        if is_alone {
+            let mut seen = BTreeSet::new();
+            keys.retain(|&key| seen.insert(key));
+        } else {
+            keys.sort_unstable();
+            keys.dedup();
+        }
         spans.sort_unstable();
         // Events that take from one queue each need the rows after the last one's.
         spans.dedup_by(|next, kept| {
@@ -107,8 +124,16 @@ impl LookedUp {
     /// Takes the answers of the ranges that were asked.
     pub fn learn(&mut self, answers: &[(usize, Bytes)], setup: &Setup) -> Result<(), Malformed> {
         let mut asked = std::mem::take(&mut self.asked);
+        let mut answers = Vec::from_iter(
+            answers.iter().map(|(range, answer)| (*range, Spillable::from(answer.clone()))),
+        );
+        if self.bytes > setup.layout.limits.looked_up_bytes() {
+            setup.spill.keep_together(answers.iter_mut().map(|(_, answer)| answer).collect(), 0);
+            self.used.get_or_insert_default();
+        }
         for (range, answer) in answers {
-            let ((keys, scans), mut reader) = (std::mem::take(&mut asked[*range]), Reader(answer));
+            let answer = answer.open();
+            let ((keys, scans), mut reader) = (std::mem::take(&mut asked[range]), Reader(&answer));
             let (mut rows, mut keys) = (Reader(reader.bytes()?), keys.into_iter());
             while !rows.is_empty() {
                 let key = keys.next().ok_or(NOT_ASKED)?;
@@ -124,27 +149,49 @@ impl LookedUp {
                     self.learn_page(scan, answer.slice_ref(page))?;
                 }
             }
+            answer.check_again();
         }
         Ok(())
     }
 
-    fn learn_row(&mut self, key: Bytes, mut row: Option<Bytes>, application: &Application) {
+    /// Once it spills, a key is copied, so that it stays in memory and keeps nothing else there.
+    fn own_key(&self, key: Bytes) -> Bytes {
+        if self.used.is_some() { Bytes::copy_from_slice(&key) } else { key }
+    }
+
+    /// A damaged spill file must not be found from within the application, so the check comes afterwards.
+    #[inline]
+    fn show<'a>(&self, row: &'a Opened) -> &'a [u8] {
+        if let Some(used) = &self.used {
+            used.borrow_mut().insert(row.as_ptr().addr(), row.clone());
+        }
+        row
+    }
+
+    /// Must come before anything leaves that events have made of its rows.
+    pub fn check_used(&self) {
+        let used = self.used.as_ref().map(RefCell::take).unwrap_or_default();
+        used.values().for_each(Opened::check_again);
+    }
+
+    fn learn_row(&mut self, key: Bytes, mut row: Option<Opened>, application: &Application) {
+        let key = self.own_key(key);
         let table = &application.tables()[usize::from(table_of(&key).0)];
         if let Some(row) = row.as_mut().filter(|_| table.lifetime().is_some()) {
-            row.truncate(row.len().saturating_sub(size_of::<u64>()));
+            *row = row.slice_ref(&row[..row.len().saturating_sub(size_of::<u64>())]);
         }
-        self.bytes += key.len() + row.as_ref().map_or(0, Bytes::len) + KEY_OVERHEAD_BYTES;
+        self.bytes += key.len() + row.as_ref().map_or(0, |row| row.len()) + KEY_OVERHEAD_BYTES;
         let hash = |key: &[u8]| xxh3_64_with_seed(key, self.seed);
         self.by_key.insert_unique(hash(&key), (key, row), |(key, _)| hash(key));
     }
 
-    fn learn_page(&mut self, scan: Scan, page: Bytes) -> Result<(), Malformed> {
+    fn learn_page(&mut self, scan: Scan, page: Opened) -> Result<(), Malformed> {
         let Scan { start, end, is_descending, .. } = scan;
         let (mut reader, mut last) = (Reader(&page), None);
         while let key @ [_, ..] = reader.bytes()? {
             last = Some(key).filter(|key| (&start[..]..&end[..]).contains(key));
-            self.paged
-                .insert(page.slice_ref(last.ok_or(NOT_ASKED)?), page.slice_ref(reader.bytes()?));
+            let key = self.own_key(Bytes::slice_ref(&page, last.ok_or(NOT_ASKED)?));
+            self.paged.insert(key, page.slice_ref(reader.bytes()?));
             self.bytes += KEY_OVERHEAD_BYTES;
         }
         self.bytes += page.len() + start.len() + end.len() + KEY_OVERHEAD_BYTES;
@@ -175,10 +222,10 @@ impl LookUps for LookedUp {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let hash = xxh3_64_with_seed(key, self.seed);
         if let Some((_, row)) = self.by_key.find(hash, |(own, _)| own == key) {
-            return row.as_deref();
+            return row.as_ref().map(|row| self.show(row));
         }
         if self.covered.end_from(key) != key {
-            return self.paged.get(key).map(|row| &row[..]);
+            return self.paged.get(key).map(|row| self.show(row));
         }
         let missed = &mut *self.missed.borrow_mut();
         missed.keys.put_bytes(key);
@@ -199,7 +246,7 @@ impl LookUps for LookedUp {
         };
         let known = if planted!("a-scan-trusts-rows-beyond-its-page") { start..end } else { known };
         let rows = self.paged.range::<[u8], _>((Included(known.start), Excluded(known.end)));
-        let rows = rows.map(|(key, row)| (&key[..], &row[..]));
+        let rows = rows.map(|(key, row)| (&key[..], self.show(row)));
         let found: Vec<_> = match is_descending {
             true => rows.rev().take(*most_rows).collect(),
             false => rows.take(*most_rows).collect(),

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::{Epoch, Name, Spillable, Step};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use ledgerline_protocol::{Epoch, Name, Payload, Spillable, Step};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Stop;
 use crate::exchange::Gather;
 use crate::shard::Shard;
+use crate::{Setup, Stop};
 
 /// The content of one payload.
 pub(super) type Pieces = Vec<Bytes>;
@@ -37,16 +37,19 @@ pub(super) fn name(epoch: Epoch, step: Step, from: u16, to: u16) -> Name {
 }
 
 impl Mail {
-    pub fn send(&mut self, name: Name, pieces: Pieces, shard: &mut Shard) -> Result<(), Stop> {
+    pub fn send(
+        &mut self,
+        name: Name,
+        pieces: Vec<impl Into<Spillable>>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let mut pieces = Vec::from_iter(pieces.into_iter().map(Into::into));
         if name.receiver(shard.context.layout()) != shard.context.shard() {
-            let mut body = Vec::with_capacity(pieces.iter().map(|piece| piece.len() + 3).sum());
-            pieces.iter().for_each(|piece| body.put_bytes(piece));
-            return shard.send(shard.context.setup.payload(name, body));
+            return shard.send(joined(name, pieces, &shard.context.setup));
         }
         Mail::compare(name, &pieces, shard)?;
-        let mut pieces = Vec::from_iter(pieces.into_iter().map(Spillable::from));
-        // This is held until every lane's has come.
-        if name.step == Step::Work {
+        // These are held until every lane's have come.
+        if matches!(name.step, Step::Work | Step::EarlyReturn) {
             shard.context.setup.spill_pieces_if_over_share(&mut pieces);
         }
         self.own.insert(name, pieces);
@@ -55,11 +58,12 @@ impl Mail {
     }
 
     /// Has the shard's replicas compare what each has made for itself.
-    pub fn compare(name: Name, pieces: &[Bytes], shard: &mut Shard) -> Result<(), Stop> {
+    pub fn compare(name: Name, pieces: &[Spillable], shard: &mut Shard) -> Result<(), Stop> {
         if shard.context.layout().replicas == 1 {
             return Ok(());
         }
-        let digest = pieces.iter().fold(0, |digest, piece| xxh3_64_with_seed(piece, digest));
+        let add = |digest, piece: &Spillable| piece.read(|bytes| xxh3_64_with_seed(bytes, digest));
+        let digest = pieces.iter().fold(0, add);
         shard.exchange.compare_own(name, digest, &shard.context)
     }
 
@@ -78,6 +82,16 @@ impl Mail {
         awaited: &mut Option<Awaited>,
         shard: &mut Shard,
     ) -> Result<Option<Vec<Pieces>>, Malformed> {
+        let all = self.collect_in_place(awaited, shard)?;
+        Ok(all.map(|all| all.into_iter().map(into_memory).collect()))
+    }
+
+    /// The same, but what is spilled stays so.
+    pub fn collect_in_place(
+        &mut self,
+        awaited: &mut Option<Awaited>,
+        shard: &mut Shard,
+    ) -> Result<Option<Vec<Vec<Spillable>>>, Malformed> {
         let Some(Awaited { names, remote }) = awaited else { return Ok(None) };
         if names.iter().any(|(name, is_own)| *is_own && !self.own.contains_key(name)) {
             return Ok(None);
@@ -85,10 +99,7 @@ impl Mail {
         let Some(bodies) = shard.exchange.collect(remote) else { return Ok(None) };
         let mut bodies = bodies.into_iter();
         let all = names.iter().map(|(name, is_own)| match is_own {
-            true => {
-                let pieces = self.own.remove(name).expect("it was there just now");
-                Ok(pieces.into_iter().map(Spillable::into_memory).collect())
-            }
+            true => Ok(self.own.remove(name).expect("it was there just now")),
             false => split(bodies.next().expect("each remote name has a body")),
         });
         let all = all.collect::<Result<_, _>>()?;
@@ -97,12 +108,37 @@ impl Mail {
     }
 }
 
-fn split(body: Spillable) -> Result<Pieces, Malformed> {
-    let body = body.into_memory();
-    let mut reader = Reader(&body);
-    let mut pieces = Vec::new();
-    while !reader.is_empty() {
-        pieces.push(body.slice_ref(reader.bytes()?));
+pub(super) fn into_memory(pieces: Vec<Spillable>) -> Pieces {
+    pieces.into_iter().map(Spillable::into_memory).collect()
+}
+
+/// A payload that has each piece as a byte string. A huge one is put together outside memory.
+fn joined(name: Name, pieces: Vec<Spillable>, setup: &Setup) -> Payload {
+    let bytes = pieces.iter().map(|piece| piece.len() + 3).sum();
+    if !setup.is_huge(bytes) {
+        let mut body = Vec::with_capacity(bytes);
+        pieces.iter().for_each(|piece| piece.read(|piece| body.put_bytes(piece)));
+        return Payload::new(name, body);
+    }
+    let with_length = |piece: Spillable| {
+        let mut length = Vec::new();
+        length.put_count(piece.len());
+        [length.into(), piece]
+    };
+    let body = setup.spill.keep_joined(&Vec::from_iter(pieces.into_iter().flat_map(with_length)));
+    Payload { name, digest: body.read(xxh3_64), body }
+}
+
+fn split(body: Spillable) -> Result<Vec<Spillable>, Malformed> {
+    const MOST_LENGTH_BYTES: usize = 10;
+    let (mut pieces, mut end) = (Vec::new(), 0);
+    while end < body.len() {
+        let head = end..body.len().min(end + MOST_LENGTH_BYTES);
+        let mut reader = Reader(body.part(head.clone()));
+        let bytes = reader.number::<u32>()? as usize;
+        let start = head.end - reader.0.len();
+        end = Some(start + bytes).filter(|&end| end <= body.len()).ok_or(MISSHAPEN)?;
+        pieces.push(body.slice(start..end));
     }
     Ok(pieces)
 }
@@ -118,7 +154,7 @@ pub(super) const MISSHAPEN: Malformed = Malformed("a payload has too many or too
 
 /// Deals out a payload that has one piece for each of some chunks and ranges. It has the first chunk's
 /// pieces first, and `by_range` has one list for each range.
-pub(super) fn deal(pieces: &[Bytes], by_range: &mut [Pieces]) -> Result<(), Malformed> {
+pub(super) fn deal(pieces: &[Spillable], by_range: &mut [Vec<Spillable>]) -> Result<(), Malformed> {
     if !pieces.len().is_multiple_of(by_range.len()) {
         return Err(MISSHAPEN);
     }

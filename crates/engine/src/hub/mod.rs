@@ -14,6 +14,7 @@
 //! [`lane`], [`owner`] and [`host`] are the three roles as the engine's thread plays them. They handle
 //! only names and buffers. All work on keys, rows and events is done in jobs.
 
+mod by_cell;
 mod calls;
 mod cells;
 mod chunk;
@@ -227,7 +228,9 @@ impl Roles {
     /// Takes every lane's keys for the next epoch, if they are here.
     fn learn_facts(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
-        let Some(lanes) = self.mail.collect(&mut duties.keys, shard)? else { return Ok(()) };
+        let Some(lanes) = self.mail.collect_in_place(&mut duties.keys, shard)? else {
+            return Ok(());
+        };
         let lent_epochs = shard.context.layout().lent_epochs;
         let window_start = epoch.minus(lent_epochs.into());
         // A checkpoint empties the window, so a replica that starts from it lacks no mark.
@@ -236,14 +239,14 @@ impl Roles {
         let (mut keys, mut scans, mut busy_lanes) = (Vec::new(), Vec::new(), Vec::new());
         for (lane, pieces) in (0..).map(LaneId).zip(&lanes) {
             let (first, rest) = pieces.split_first().ok_or(MISSHAPEN)?;
-            let (transactions, its_scans) = facts.add(first)?;
-            keys.push(rest);
+            let (transactions, its_scans) = first.read(|first| facts.add(first))?;
+            keys.push(rest.to_vec());
             scans.extend(its_scans.into_iter().map(|scan| (lane, scan)));
             busy_lanes.extend((transactions > 0).then_some(lane));
         }
         let has_scans = !scans.is_empty();
         (duties.facts, self.known) = (Some(facts), epoch);
-        self.owner.handle_keys(facts, (&keys, scans), shard)?;
+        self.owner.handle_keys(facts, (keys, scans), shard)?;
         if facts.boundary.is_checkpoint() && !planted!("marks-outlast-a-checkpoint") {
             self.checkpoint = epoch;
         }

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use ledgerline_api::erased::{TableId, TableSet};
 use ledgerline_protocol::codec::Malformed;
-use ledgerline_protocol::{Epoch, LaneId, Name, RangeId, Scan, Step};
+use ledgerline_protocol::{Epoch, LaneId, Name, RangeId, Scan, Spillable, Step};
 
 use super::cells::LateReturn;
-use super::facts::Facts;
+use super::facts::{Facts, tables_in};
 use super::lender::{Delivery, Lender, Made, SCANS_PER_RANGE};
 use super::mail::{Awaited, MISSHAPEN, Mail, Pieces, deal, name};
 use super::{Product, take_all};
@@ -20,6 +21,10 @@ use crate::{Fetched, Stop};
 
 /// What a range answers if it is asked for nothing: no rows, and no pages.
 const NO_ANSWER: &[u8] = &[0];
+/// About what a range takes for each key of an epoch, beside its bytes and with a small row.
+const MARKED_KEY_BYTES: usize = 96;
+/// Only for judging how many of an epoch's keys have come to this shard.
+const SHORT_KEY_BYTES: usize = 6;
 
 pub(super) struct Owner {
     ranges: Vec<Home>,
@@ -39,6 +44,8 @@ struct Home {
     lender: Option<Box<Lender>>,
     inbox: Vec<Delivery>,
     settled: Epoch,
+    /// As [`Lender::stored`].
+    stored: Epoch,
 }
 
 /// A range on its way into a job, or back.
@@ -55,6 +62,14 @@ struct Owed {
     borrowers: Vec<(LaneId, usize)>,
     /// For each range, until the epoch is admitted.
     keys: Vec<Delivery>,
+    /// About what the ranges' marks take.
+    marked_bytes: usize,
+    /// The size of the keys and early returns that it has been given in memory.
+    held_bytes: usize,
+    /// Whether its early returns may take a range several steps to store, which is so until they have come.
+    may_store_in_steps: bool,
+    /// The tables that it may write here. They are known once it is lent.
+    written: TableSet,
     /// What each range has made of the payloads that are being joined.
     loans: Vec<Option<Pieces>>,
     supplies: Vec<Option<Bytes>>,
@@ -69,7 +84,7 @@ impl Owner {
         let settled = context.done;
         let ranges = context.layout().ranges_of(context.shard()).map(|(id, slots)| {
             let lender = Some(Box::new(Lender::new(&context.setup, (id, slots), settled)));
-            Home { id, lender, inbox: Vec::new(), settled }
+            Home { id, lender, inbox: Vec::new(), settled, stored: settled }
         });
         let (epochs, scans) = (BTreeMap::new(), Scans::default());
         Owner {
@@ -86,12 +101,15 @@ impl Owner {
     pub fn handle_keys(
         &mut self,
         facts: Facts,
-        (lanes, scans): (&[&[Bytes]], Vec<(LaneId, Scan)>),
+        (mut lanes, scans): (Vec<Vec<Spillable>>, Vec<(LaneId, Scan)>),
         shard: &Shard,
     ) -> Result<(), Malformed> {
         let count = self.ranges.len();
-        let (mut keys, mut borrowers) = (vec![Pieces::new(); count], Vec::new());
-        for (lane, pieces) in (0..).map(LaneId).zip(lanes).filter(|it| !it.1.is_empty()) {
+        let bytes: usize = lanes.iter().flatten().map(Spillable::len).sum();
+        let marked_bytes = bytes + facts.keys.min(bytes / SHORT_KEY_BYTES) * MARKED_KEY_BYTES;
+        let held_bytes = self.hold(&mut lanes, shard);
+        let (mut keys, mut borrowers) = (vec![Vec::new(); count], Vec::new());
+        for (lane, pieces) in (0..).map(LaneId).zip(&lanes).filter(|it| !it.1.is_empty()) {
             deal(pieces, &mut keys)?;
             borrowers.push((lane, pieces.len() / count));
         }
@@ -106,8 +124,12 @@ impl Owner {
         let keys = keys.into_iter().zip(scans_of);
         let owed = Owed {
             facts,
+            may_store_in_steps: !borrowers.is_empty(),
             borrowers,
             keys: keys.map(|(keys, scans)| Delivery::Keys(facts, keys, scans)).collect(),
+            marked_bytes,
+            held_bytes,
+            written: facts.wholly_written,
             loans: vec![None; count],
             supplies: vec![None; count],
             slice: 0,
@@ -118,6 +140,16 @@ impl Owner {
         Ok(())
     }
 
+    /// Spills the lanes' pieces of an epoch if the unsettled ones have no room left. Returns what stays in memory.
+    fn hold(&self, lanes: &mut [Vec<Spillable>], Shard { context, .. }: &Shard) -> usize {
+        let held_bytes = self.epochs.values().map(|owed| owed.held_bytes).sum();
+        let room_bytes = context.settings().window_bytes.saturating_sub(held_bytes);
+        let loose = Vec::from_iter(lanes.iter_mut().flatten().filter(|piece| !piece.is_spilled()));
+        let bytes = loose.iter().map(|piece| piece.len()).sum();
+        context.setup.spill.keep_together(loose, room_bytes);
+        if bytes > room_bytes { 0 } else { bytes }
+    }
+
     /// Returns may have come for an epoch.
     pub fn handle_payloads(
         &mut self,
@@ -126,16 +158,22 @@ impl Owner {
         shard: &mut Shard,
     ) -> Result<(), Malformed> {
         let Some(owed) = self.epochs.get_mut(&epoch) else { return Ok(()) };
-        if let Some(lanes) = mail.collect(&mut owed.early, shard)? {
-            make_way(lanes.iter().flatten(), shard);
-            let mut early = vec![Pieces::new(); self.ranges.len()];
+        let mut held_bytes = 0;
+        if let Some(mut lanes) = mail.collect_in_place(&mut owed.early, shard)? {
+            let bytes = lanes.iter().flatten().map(Spillable::len).sum();
+            owed.may_store_in_steps = bytes > shard.context.layout().limits.stored_bytes();
+            owed.make_way(bytes, shard);
+            held_bytes = self.hold(&mut lanes, shard);
+            let mut early = vec![Vec::new(); self.ranges.len()];
             lanes.iter().try_for_each(|pieces| deal(pieces, &mut early))?;
             for (home, pieces) in self.ranges.iter_mut().zip(early) {
                 home.inbox.push(Delivery::Early(epoch, pieces));
             }
         }
+        let owed = self.epochs.get_mut(&epoch).expect("it was there just now");
+        owed.held_bytes += held_bytes;
         if let Some(mut pieces) = mail.collect(&mut owed.late, shard)?.and_then(|mut it| it.pop()) {
-            make_way(pieces.iter(), shard);
+            owed.make_way(pieces.iter().map(Bytes::len).sum(), shard);
             // The hub adds an empty piece if it asks for rows.
             let is_last = pieces.pop_if(|last| last.is_empty()).is_none();
             (pieces.len() == self.ranges.len()).then_some(()).ok_or(MISSHAPEN)?;
@@ -162,12 +200,18 @@ impl Owner {
         while self.admit(shard) {}
         let needs_room = shard.rows.need_room(&shard.context);
         let rows_per_job = shard.context.settings().rows_per_job;
+        let held_back = self.checkpoint_held_back();
         let (mut group, mut group_rows, mut has_spawned) = (Vec::new(), 0, false);
         for (index, home) in self.ranges.iter_mut().enumerate() {
             let Some(lender) = &mut home.lender else { continue };
             // An epoch may have any number of slices, so those wait while the rows fill the memory.
-            let can_come = |it: &mut _| !(needs_room && matches!(it, Delivery::Late(.., false)));
+            let can_come = |delivery: &mut _| match *delivery {
+                Delivery::Late(_, _, false) => !needs_room,
+                Delivery::Late(epoch, _, true) => held_back.is_none_or(|first| epoch < first),
+                _ => true,
+            };
             home.inbox.extract_if(.., can_come).for_each(|delivery| lender.deliver(delivery));
+            lender.awaits_room &= needs_room;
             lender.review_fetches(|epoch| shard.rows.are_fetched(epoch));
             let Some(pending_rows) = lender.pending_rows() else { continue };
             let lender = home.lender.take().expect("it was here just now");
@@ -192,6 +236,15 @@ impl Owner {
         Ok(true)
     }
 
+    /// The first checkpoint that no range may settle yet. A range that stores in steps may wait for a flush,
+    /// and there can be none once another has saved its rows for a checkpoint that waits for the first.
+    fn checkpoint_held_back(&self) -> Option<Epoch> {
+        let stored = self.ranges.iter().map(|home| home.stored).min()?;
+        let unstored = self.epochs.range(stored.next()..);
+        let mut later = unstored.skip_while(|(_, owed)| !owed.may_store_in_steps);
+        later.find(|(_, owed)| owed.facts.boundary.is_checkpoint()).map(|(&epoch, _)| epoch)
+    }
+
     /// The rows of all ranges, once those are all at home.
     pub fn lend_all(&mut self, Shard { rows, .. }: &mut Shard) -> Option<Vec<LentRange>> {
         self.is_lent_to_hub = self.ranges.iter().all(|home| home.lender.is_some());
@@ -207,8 +260,11 @@ impl Owner {
     /// Gives the ranges the next epoch's keys, and says whether it could.
     fn admit(&mut self, Shard { context, rows, .. }: &Shard) -> bool {
         let epoch = self.admitted.next();
+        let marked_bytes: usize =
+            self.epochs.range(..epoch).map(|(_, owed)| owed.marked_bytes).sum();
         let Some(owed) = self.epochs.get_mut(&epoch) else { return false };
         if context.builds.cut.is_some_and(|cut| epoch > cut)
+            || marked_bytes > context.settings().window_bytes
             || rows.need_room(context)
             || rows.must_await_store(context)
             || context.awaits_uploads
@@ -221,7 +277,7 @@ impl Owner {
                 home.inbox.push(Delivery::Late(epoch, None, true));
             }
             if owed.borrowers.is_empty() {
-                home.inbox.push(Delivery::Early(epoch, Pieces::new()));
+                home.inbox.push(Delivery::Early(epoch, Vec::new()));
             }
         }
         self.admitted = epoch;
@@ -240,7 +296,10 @@ impl Owner {
             for (epoch, made) in lender.made.drain(..) {
                 let owed = self.epochs.get_mut(&epoch).expect("an epoch stays until it settles");
                 match made {
-                    Made::Loans(loans) => owed.handle_loans(index, loans, mail, shard)?,
+                    Made::Loans(loans, written) => {
+                        tables_in(written).for_each(|table| owed.written.insert(table));
+                        owed.handle_loans(index, loans, mail, shard)?;
+                    }
                     Made::Supply(supply) => owed.handle_supply(index, supply, mail, shard)?,
                     Made::Page(number, page) => {
                         self.scans.handle_page((epoch, number), page, shard)?
@@ -248,6 +307,7 @@ impl Owner {
                 }
             }
             let home = &mut self.ranges[index];
+            home.stored = lender.stored();
             (home.settled, home.lender) = (lender.settled, Some(lender));
         }
         self.settled = self.ranges.iter().map(|home| home.settled).min().unwrap_or(self.settled);
@@ -269,14 +329,6 @@ impl Owner {
     }
 }
 
-/// Large returns could take a resident table far past its room at once, so it leaves before they are stored.
-fn make_way<'a>(pieces: impl Iterator<Item = &'a Bytes>, Shard { rows, context, .. }: &mut Shard) {
-    let bytes: usize = pieces.map(Bytes::len).sum();
-    if bytes > context.layout().limits.slice_bytes / 2 {
-        rows.evict_unfit(&[bytes; 1 << u8::BITS], context);
-    }
-}
-
 fn spawn(mut group: Vec<Travelling>, shard: &mut Shard) {
     // No range can settle beyond this epoch's end before the job is back.
     let epoch = group.iter().map(|range| range.lender.settled.next()).min();
@@ -291,6 +343,16 @@ fn work(group: &mut [Travelling]) -> Result<(), Malformed> {
 }
 
 impl Owed {
+    /// Large returns could take a resident table far past its room at once, so it leaves before they are stored.
+    fn make_way(&self, bytes: usize, Shard { rows, context, .. }: &mut Shard) {
+        if bytes > context.layout().limits.slice_bytes / 2 {
+            let may_write =
+                |table| self.facts.has_undeclared || self.written.contains(TableId(table));
+            let by_table = (0..=u8::MAX).map(|table| if may_write(table) { bytes } else { 0 });
+            rows.evict_unfit(&Vec::from_iter(by_table), context);
+        }
+    }
+
     /// Takes one range's loans. With the last, each lane gets its own.
     fn handle_loans(
         &mut self,

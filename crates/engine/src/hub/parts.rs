@@ -7,9 +7,8 @@
 use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use bytes::Bytes;
 use ledgerline_protocol::codec::Malformed;
-use ledgerline_protocol::{Epoch, LaneId};
+use ledgerline_protocol::{Epoch, LaneId, Spillable};
 
 use super::Product;
 use super::cells::{Kind, Mention};
@@ -37,10 +36,10 @@ pub(super) struct Parting {
 }
 
 impl Parting {
-    pub fn of(pieces: Vec<(LaneId, Bytes)>, cells: &CellNumbers) -> Result<Parting, Malformed> {
+    pub fn of(pieces: Vec<(LaneId, Spillable)>, cells: &CellNumbers) -> Result<Parting, Malformed> {
         let (mut writers, mut read) = (vec![NOBODY; cells.len()], Vec::new());
         let (mut groups, mut first_read) = (Groups::default(), None);
-        Work::read(pieces, |transaction, mentions| {
+        Work::read(pieces, |transaction, mentions, _| {
             let own = groups.add();
             // Which reads are deferred depends on those before them.
             if !matches!(transaction, Opened::Event(..)) {

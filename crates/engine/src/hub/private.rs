@@ -9,14 +9,14 @@ use std::hint::select_unpredictable;
 use bytes::Bytes;
 use ledgerline_api::erased::{Frame, Front, Slot, prefetch, prefetch_after, prefetch_all};
 use ledgerline_protocol::codec::{Malformed, Reader};
-use ledgerline_protocol::{LaneId, Layout};
+use ledgerline_protocol::{LaneId, Layout, Spillable};
 
 use super::cells::{Cell, Kind, Mention, NO_SUCH_CELL};
 use super::chunk::Chunk;
 use super::facts::Facts;
 use super::keys::Use;
 use super::look_ups::LookedUp;
-use super::mail::{MISSHAPEN, Pieces};
+use super::mail::MISSHAPEN;
 use super::opened::Opened;
 use super::runner::{Outcomes, Runner, SpareFrames};
 use super::scoped::Scopes;
@@ -35,9 +35,17 @@ pub(crate) struct Ran {
     /// For each transaction, 0 if it is one of those, and 1 if it is passed to the hub.
     pub(super) runner_of: Vec<u16>,
     /// Each passed transaction, and then a [`Mention`] for each of its keys.
-    pub(super) work: Bytes,
+    pub(super) work: Spillable,
     /// For each range, a `Mention` of each row that the chunk has changed or passed on.
-    pub(super) early: Pieces,
+    pub(super) early: Vec<Spillable>,
+}
+
+impl Ran {
+    /// Spills what it has for the hub and the owners, if that is over `room_bytes`.
+    pub(super) fn set_aside(&mut self, room_bytes: usize, setup: &Setup) {
+        let pieces = self.early.iter_mut().chain([&mut self.work]);
+        setup.spill.keep_together(pieces.filter(|piece| !piece.is_spilled()).collect(), room_bytes);
+    }
 }
 
 /// What a chunk has been lent, and what it gives back.
@@ -45,6 +53,8 @@ struct Loans<'a> {
     /// For each range.
     pieces: &'a [Bytes],
     early: Vec<Vec<u8>>,
+    /// What came before those, and was spilled as it grew. One event may write far more than its chunk's share.
+    earlier: Vec<Vec<Spillable>>,
     /// For each [place](Use::place).
     lent: Vec<Lent>,
     copies: Vec<Copied<'a>>,
@@ -127,13 +137,14 @@ pub(super) fn run(
         }
         let named_slots = runner.frame().slots();
         runner.run((runner.len(), room_bytes.unwrap_or(0)), scopes.as_ref(), setup, guard)?;
-        loans.give_back_unnamed(runner.frame(), named_slots, &setup.layout);
+        let spill = setup.is_huge(runner.frame().produced_bytes()).then_some(setup);
+        loans.give_back_unnamed(runner.frame(), named_slots, &setup.layout, spill);
         let mut ran = 0..runner.ran();
         for Member { bytes, uses, first_slot } in &members {
             let first_slot = first_slot.filter(|_| ran.next().is_some());
             runner_of.push(first_slot.is_none().into());
             match first_slot {
-                Some(first) => loans.give_back(uses, &slots[first..], &runner),
+                Some(first) => loans.give_back(uses, &slots[first..], &runner, spill),
                 None => loans.pass(bytes, uses, &mut work),
             }
         }
@@ -144,7 +155,14 @@ pub(super) fn run(
     }
     let weight = (loans.used_bytes + produced_bytes) as u64;
     let outcomes = Outcomes { bodies: bodies.into(), weight, writes };
-    let early = loans.early.into_iter().map(Bytes::from).collect();
+    let whole = |(mut earlier, last): (Vec<Spillable>, Vec<u8>)| {
+        if earlier.is_empty() {
+            return last.into();
+        }
+        earlier.push(last.into());
+        setup.spill.keep_joined(&earlier)
+    };
+    let early = loans.earlier.into_iter().zip(loans.early).map(whole).collect();
     Ok(Ran { outcomes, runner_of, work: work.into(), early })
 }
 
@@ -172,7 +190,8 @@ impl<'a> Loans<'a> {
             }
         }
         let early = pieces.iter().map(|piece| Vec::with_capacity(2 * piece.len())).collect();
-        Ok(Loans { pieces, early, lent, copies, used_bytes: 0 })
+        let earlier = vec![Vec::new(); pieces.len()];
+        Ok(Loans { pieces, early, earlier, lent, copies, used_bytes: 0 })
     }
 
     #[inline(always)]
@@ -208,7 +227,7 @@ impl<'a> Loans<'a> {
 
     /// Returns the rows that a private transaction has changed.
     #[inline(always)]
-    fn give_back(&mut self, uses: &[Use], slots: &[Slot], runner: &Runner) {
+    fn give_back(&mut self, uses: &[Use], slots: &[Slot], runner: &Runner, spill: Option<&Setup>) {
         let frame = runner.frame();
         for (used, &slot) in uses.iter().zip(slots) {
             let Lent { kind, cell, .. } = self.lent[used.place as usize];
@@ -216,19 +235,36 @@ impl<'a> Loans<'a> {
                 let early = &mut self.early[usize::from(used.range)];
                 prefetch_after(early, early.len(), 1);
                 Mention { kind, cell, row: frame.front(slot) }.write(early);
+                spill.inspect(|setup| self.spill_early(used.range.into(), setup));
             }
         }
     }
 
     /// Returns the rows that have been written in private scopes. Their slots come after the named ones.
     #[inline(always)]
-    fn give_back_unnamed(&mut self, frame: &Frame, named_slots: usize, layout: &Layout) {
+    fn give_back_unnamed(
+        &mut self,
+        frame: &Frame,
+        named_slots: usize,
+        layout: &Layout,
+        spill: Option<&Setup>,
+    ) {
         for (key, slot) in
             frame.changed_in_scopes().filter(|(_, slot)| slot.0 as usize >= named_slots)
         {
-            let early = &mut self.early[usize::from(layout.range_of(key).0)];
+            let range = usize::from(layout.range_of(key).0);
+            let early = &mut self.early[range];
             Mention { kind: Kind::Copy, cell: 0, row: Front::of(Some(key)) }.write(early);
             Mention { kind: Kind::Own, cell: 0, row: frame.front(slot) }.write(early);
+            spill.inspect(|setup| self.spill_early(range, setup));
+        }
+    }
+
+    /// Spills what it has to return to a range, once that is the range's part of a slice.
+    #[cold]
+    fn spill_early(&mut self, range: usize, setup: &Setup) {
+        if self.early[range].len() > 2 * setup.layout.limits.slice_bytes / self.early.len() {
+            self.earlier[range].push(setup.spill.keep(std::mem::take(&mut self.early[range])));
         }
     }
 

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Frame, Front, LookUps, Progress, Slot, Span, TableId, table_of};
-use ledgerline_protocol::Scan;
+use ledgerline_api::erased::{
+    Frame, Front, LookUps, Progress, Slot, Span, TableId, capacity_bytes, table_of,
+};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{Scan, Spillable};
 
 use super::calls;
 use super::facts::Facts;
@@ -21,7 +23,7 @@ use crate::{Setup, search};
 /// No more frames than this are kept for their memory.
 const MOST_SPARE_FRAMES: usize = 8;
 
-/// Frames that are done with, and whose memory is warm.
+/// Frames that are done with, and whose memory is warm. Together they have a quarter of the window's room.
 #[derive(Clone, Default)]
 pub(super) struct SpareFrames(Arc<Mutex<Vec<Frame>>>);
 
@@ -53,6 +55,11 @@ pub(super) struct Runner {
     pub event_bytes: usize,
     /// A frame that has held more is not used again.
     spare_bytes: usize,
+    /// What the spare frames may take together, and likewise the copies of its events.
+    room_bytes: usize,
+    /// The piece that its frame's newest shelf stands for, and the size of all those pieces.
+    shelf: Option<Spillable>,
+    shelved_bytes: usize,
 }
 
 struct Read {
@@ -95,6 +102,9 @@ impl Runner {
             event_bytes: 0,
             spare_bytes: (setup.batch_share_bytes() / 4)
                 .max(4 * setup.layout.limits.small_row_bytes * facts.keys),
+            room_bytes: setup.settings.window_bytes / 4,
+            shelf: None,
+            shelved_bytes: 0,
         }
     }
 
@@ -123,6 +133,14 @@ impl Runner {
     /// Whether its frame is small enough to be used again.
     fn is_usual(&self) -> bool {
         self.event_bytes.max(self.lent_bytes + self.produced_bytes()) <= self.spare_bytes
+            && self.shelf.is_none()
+    }
+
+    /// What it has allocated, or keeps from being freed.
+    pub fn memory_bytes(&self) -> usize {
+        let reads = capacity_bytes(&self.reads) + capacity_bytes(&self.read_slots);
+        let answers = self.read_outcomes.capacity() + capacity_bytes(&self.read_ends);
+        self.frame().memory_bytes() + self.shelved_bytes + reads + answers
     }
 
     #[inline]
@@ -163,6 +181,37 @@ impl Runner {
         self.event_bytes += packed.len();
         let added = self.frame_mut().add_event(head, packed, slots.iter().copied());
         added.map_err(|_| Malformed("an event does not fit its stream or rows"))
+    }
+
+    /// The same for one that lies in `piece`. Once its events fill their room, further ones stay there.
+    #[inline(always)]
+    pub fn add_from(
+        &mut self,
+        piece: &Spillable,
+        transaction: Opened,
+        slots: &[Slot],
+        setup: &Setup,
+    ) -> Result<(), Malformed> {
+        self.add(transaction, slots, setup)?;
+        if self.event_bytes > self.room_bytes
+            && let Opened::Event(_, packed) = transaction
+        {
+            self.shelve_last(piece, packed);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn shelve_last(&mut self, piece: &Spillable, packed: &[u8]) {
+        if !self.shelf.as_ref().is_some_and(|shelf| shelf.is_same(piece)) {
+            (self.shelf, self.shelved_bytes) =
+                (Some(piece.clone()), self.shelved_bytes + piece.len());
+            let piece = piece.clone();
+            self.frame_mut().add_shelf(Box::new(move |place, out| {
+                piece.slice(place).read(|bytes| out.extend_from_slice(bytes));
+            }));
+        }
+        self.frame_mut().shelve_last(piece.start_of(packed));
     }
 
     #[inline(never)]
@@ -417,7 +466,8 @@ impl Drop for Runner {
     fn drop(&mut self) {
         let is_usual = self.is_usual();
         let mut spares = self.spares.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if is_usual && spares.len() < MOST_SPARE_FRAMES {
+        let bytes: usize = spares.iter().chain(&self.frame).map(Frame::memory_bytes).sum();
+        if is_usual && spares.len() < MOST_SPARE_FRAMES && bytes <= self.room_bytes {
             spares.extend(self.frame.take());
         }
     }

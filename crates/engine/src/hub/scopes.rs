@@ -99,9 +99,8 @@ impl ScopeMarks {
             let mark = cells[cell as usize];
             add(mark.key(keys), Some(cell), mark.may_write);
         }
-        for Marked { keys, cells, scopes, .. } in window.filter(|_| !forgets) {
-            let marks = scopes.iter().map(|&cell| cells[cell as usize]);
-            marks.filter(|mark| mark.may_write).for_each(|mark| add(mark.key(keys), None, true));
+        for key in window.filter(|_| !forgets).flat_map(Marked::written_scopes) {
+            add(key, None, true);
         }
         for (cell, key) in children {
             let Some(parent) = parents.find(hash(key), |parent| parent.key == key) else {

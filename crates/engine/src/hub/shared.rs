@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::erased::{Progress, Slot};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::{Epoch, LaneId};
+use ledgerline_protocol::{Epoch, LaneId, Spillable};
 
 use super::cells::{LateReturn, Mention};
 use super::facts::Facts;
@@ -25,7 +25,7 @@ use super::opened::Opened;
 use super::parts::Fork;
 use super::runner::{Outcomes, Runner, SpareFrames};
 use super::scoped::Scopes;
-use super::slice::{Carried, Slice};
+use super::slice::{Carried, Kept, Slice};
 use super::turnstile::Turnstile;
 use super::work::Work;
 use super::{Product, calls};
@@ -64,7 +64,8 @@ pub(crate) struct Applied {
     /// are stored, so the thread that has them in its cache returns them at once.
     pub(super) has_halves: bool,
     /// The slices that have left the window. They are freed with it, and not in a turn.
-    _needless: Vec<Arc<Slice>>,
+    _needless: Vec<Kept>,
+    turnstile: Turnstile,
 }
 
 /// What the hub sends at the end of a slice, or to begin a round.
@@ -84,11 +85,12 @@ pub(super) fn begin(
     (setup, guard): (&Setup, &dyn Guard),
     (facts, spares): (Facts, SpareFrames),
     (turnstile, ticket): (Turnstile, u64),
-    (work, supplies): (Vec<(LaneId, Bytes)>, Vec<Bytes>),
+    (work, supplies): (Vec<(LaneId, Spillable)>, Vec<Bytes>),
 ) -> Result<Product, Unfinished> {
     let (mut slice, work) = if facts.has_undeclared {
-        let skip =
-            |it: Opened, mentions: &mut Reader| it.each_key(|_| Mention::read(mentions).map(drop));
+        let skip = |transaction: Opened, mentions: &mut Reader, _: &Spillable| {
+            transaction.each_key(|_| Mention::read(mentions).map(drop))
+        };
         let mut work = Work::read(work, skip)?;
         let all = 0..work.len();
         (Slice::cut(setup, Runner::for_hub(setup, facts, &spares), &mut work, all)?, work)
@@ -235,6 +237,7 @@ impl Run {
             progress =
                 self.slice.runners[0].run((until, room_bytes), scopes.as_ref(), setup, guard)?;
         }
+        self.looked_up.check_used();
         let (ran, first) = (self.slice.runners[0].ran(), self.slice.first);
         if first + ran == self.work.len() {
             return Ok(self.end_turn(setup));
@@ -272,7 +275,7 @@ impl Run {
             progress = Progress::Done;
         }
         match progress {
-            Progress::Missed => self.looked_up.ask(&mut returns, setup),
+            Progress::Missed => self.looked_up.ask(&mut returns, makes_calls, setup),
             _ => self.ask(&mut returns, setup)?,
         }
         let parcels = Parcels::new(outcomes, returns, first + ran);
@@ -344,7 +347,10 @@ impl Run {
         };
         let mut is_asked = vec![false; self.slice.runners[0].frame().slots()];
         let (mut asked, mut count) = (vec![Vec::new(); returns.len()], 0);
-        for transaction in next..end {
+        let slice = &self.slice;
+        let lacks_rows =
+            |&one: &usize| slice.slots_of(one).iter().any(|&slot| slice.is_missing(slot));
+        for transaction in (next..end).filter(lacks_rows) {
             for (slot, key) in self.lacks(transaction, setup)? {
                 if !std::mem::replace(&mut is_asked[slot.0 as usize], true) {
                     let range = usize::from(setup.layout.range_of(key).0);
@@ -366,9 +372,10 @@ impl Run {
         let slice = Arc::new(slice);
         let kept = slice.is_kept(setup).then(|| slice.clone());
         let window_start = facts.epoch.next().minus(setup.layout.lent_epochs.into());
-        let (_needless, next) = turn.expect("it has had its turn").leave(kept, window_start);
+        let turnstile = turn.expect("it has had its turn");
+        let (_needless, next) = turnstile.leave(kept, window_start);
         let has_halves = facts.may_have_scopes() && facts.keys >= setup.settings.rows_per_job;
-        let applied = Applied { slice, lanes: work.lanes, has_halves, _needless };
+        let applied = Applied { slice, lanes: work.lanes, has_halves, _needless, turnstile };
         match next.is_some() || has_halves {
             true => Product::Applied(applied, next),
             false => Product::Finished(applied.finish(setup)),
@@ -382,6 +389,7 @@ impl Applied {
         let outcomes = self.slice.outcomes(&self.lanes, setup);
         let returns = if self.has_halves { Vec::new() } else { self.slice.returns(setup) };
         let ran = self.slice.first + self.slice.ran();
+        self.turnstile.make_room(&self.slice, setup);
         Parcels { is_half: self.has_halves, ..Parcels::new(outcomes, returns, ran) }
     }
 

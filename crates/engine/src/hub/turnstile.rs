@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use ledgerline_protocol::Epoch;
 
 use super::shared::Run;
-use super::slice::Slice;
+use super::slice::{Kept, Slice};
+use crate::Setup;
 
 /// A run that waits here must not hold it, or neither would be freed with the replica.
 #[derive(Clone, Default)]
@@ -22,7 +23,7 @@ struct Turns {
     is_taken: bool,
     early: BTreeMap<u64, Box<Run>>,
     /// The slices that have all the cells of their epochs, oldest first.
-    kept: VecDeque<Arc<Slice>>,
+    kept: VecDeque<Kept>,
 }
 
 impl Turnstile {
@@ -36,8 +37,22 @@ impl Turnstile {
     }
 
     /// The slices that are kept so far.
-    pub fn kept(&self) -> Vec<Arc<Slice>> {
+    pub fn kept(&self) -> Vec<Kept> {
         self.lock().kept.iter().cloned().collect()
+    }
+
+    /// Keeps only the last rows of a slice that has had its turn, if the whole ones are over their room.
+    pub fn make_room(&self, slice: &Slice, setup: &Setup) {
+        let is_own = |kept: &Kept| kept.epoch() == slice.facts.epoch;
+        let (all, room_bytes) = (self.kept(), setup.settings.window_bytes);
+        let (of_whole, of_rows): (Vec<_>, Vec<_>) = all.iter().map(Kept::memory_bytes).unzip();
+        if of_whole.iter().sum::<usize>() <= room_bytes / 2 || !all.iter().any(is_own) {
+            return;
+        }
+        let rows = Kept::rows_of(slice, room_bytes.saturating_sub(of_rows.iter().sum()), setup);
+        if let Some(own) = self.lock().kept.iter_mut().find(|kept| is_own(kept)) {
+            *own = rows;
+        }
     }
 
     /// Returns the run if its turn has come.
@@ -53,10 +68,10 @@ impl Turnstile {
         &self,
         slice: Option<Arc<Slice>>,
         needless: Epoch,
-    ) -> (Vec<Arc<Slice>>, Option<Box<Run>>) {
+    ) -> (Vec<Kept>, Option<Box<Run>>) {
         let mut turns = self.lock();
-        turns.kept.extend(slice);
-        let count = turns.kept.partition_point(|it| it.facts.epoch <= needless);
+        turns.kept.extend(slice.map(Kept::Whole));
+        let count = turns.kept.partition_point(|kept| kept.epoch() <= needless);
         (turns.ticket, turns.is_taken) = (turns.ticket + 1, false);
         (turns.kept.drain(..count).collect(), turns.admit(self))
     }

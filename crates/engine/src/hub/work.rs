@@ -5,18 +5,21 @@ use std::ops::Range;
 use bytes::Bytes;
 use ledgerline_api::erased::{prefetch_after, slot_of};
 use ledgerline_protocol::codec::{Malformed, Reader};
-use ledgerline_protocol::{LaneId, range_of_slot};
+use ledgerline_protocol::{LaneId, Spillable, range_of_slot};
 
 use super::cells::{Cell, NO_SUCH_CELL};
 use super::opened::Opened;
 use crate::schemas::undeclared::ReceivedSchemas;
 
-/// All transactions that the hub has been passed in an epoch, in their serial order.
+/// All transactions that the hub has been passed in an epoch, in their serial order. All lanes together can
+/// pass far more than it has memory for, so the pieces stay spilled if they are.
 #[derive(Default)]
 pub(super) struct Work {
-    pub pieces: Vec<(LaneId, Bytes)>,
-    /// Each transaction's piece, and where it starts there.
-    places: Vec<(u32, u32)>,
+    pub pieces: Vec<(LaneId, Spillable)>,
+    /// The number of each piece's first transaction.
+    firsts: Vec<usize>,
+    /// Where each transaction starts in its piece.
+    starts: Vec<u32>,
     /// The lanes that have any, each with its own.
     pub lanes: Vec<(LaneId, Range<usize>)>,
     pub schemas: ReceivedSchemas,
@@ -24,23 +27,32 @@ pub(super) struct Work {
 
 impl Work {
     pub fn len(&self) -> usize {
-        self.places.len()
+        self.starts.len()
     }
 
-    /// Finds the transactions in the lanes' pieces. It gives `each` of them, with the reader of its mentions.
+    /// Finds the transactions in the lanes' pieces. It gives `each` of them, with the reader of its mentions
+    /// and its piece.
     #[inline(always)]
     pub fn read(
-        pieces: Vec<(LaneId, Bytes)>,
-        mut each: impl FnMut(Opened, &mut Reader) -> Result<(), Malformed>,
+        pieces: Vec<(LaneId, Spillable)>,
+        mut each: impl FnMut(Opened, &mut Reader, &Spillable) -> Result<(), Malformed>,
     ) -> Result<Work, Malformed> {
         let mut work = Work::default();
-        for (index, (lane, piece)) in (0..).zip(&pieces) {
-            let (mut reader, first) = (Reader(piece), work.len());
-            while !reader.is_empty() {
-                prefetch_after(reader.0, 0, 3);
-                work.places.push((index, (piece.len() - reader.0.len()) as u32));
-                each(Opened::read(*lane, &mut reader)?, &mut reader)?;
-            }
+        for (lane, piece) in &pieces {
+            let first = work.len();
+            work.firsts.push(first);
+            piece.read(
+                #[inline(always)]
+                |bytes| {
+                    let mut reader = Reader(bytes);
+                    while !reader.is_empty() {
+                        prefetch_after(reader.0, 0, 3);
+                        work.starts.push((bytes.len() - reader.0.len()) as u32);
+                        each(Opened::read(*lane, &mut reader)?, &mut reader, piece)?;
+                    }
+                    Ok(())
+                },
+            )?;
             let end = work.len();
             match work.lanes.last_mut().filter(|(last, _)| last == lane) {
                 Some((_, own)) => own.end = end,
@@ -50,21 +62,24 @@ impl Work {
         Ok(Work { pieces, ..work })
     }
 
-    /// A transaction's lane, and bytes that begin with it.
-    pub fn get(&self, transaction: usize) -> (LaneId, Bytes) {
-        let (piece, start) = self.places[transaction];
-        let (lane, piece) = &self.pieces[piece as usize];
-        (*lane, piece.slice(start as usize..))
+    /// A transaction's lane and piece, and where it lies there with its mentions.
+    pub fn find(&self, transaction: usize) -> (LaneId, &Spillable, Range<usize>) {
+        let index = self.firsts.partition_point(|&first| first <= transaction) - 1;
+        let (lane, piece) = &self.pieces[index];
+        let is_last = transaction + 1 == self.firsts.get(index + 1).copied().unwrap_or(self.len());
+        let end = if is_last { piece.len() } else { self.starts[transaction + 1] as usize };
+        (*lane, piece, self.starts[transaction] as usize..end)
     }
 
+    /// It must be used at once, as [`Spillable::part`].
     pub fn open(&self, transaction: usize) -> Result<Opened<'_>, Malformed> {
-        let (piece, start) = self.places[transaction];
-        let (lane, piece) = &self.pieces[piece as usize];
-        Opened::read(*lane, &mut Reader(&piece[start as usize..]))
+        let (lane, piece, place) = self.find(transaction);
+        Opened::read(lane, &mut Reader(piece.part(place)))
     }
 }
 
 /// Numbers the cells of all ranges in one run.
+#[derive(Clone)]
 pub(super) struct CellNumbers {
     /// Where each range's begin, and where the last one's end.
     starts: Vec<usize>,

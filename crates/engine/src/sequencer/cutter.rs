@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
 use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::limits::HUB_KEY_BYTES;
 use ledgerline_protocol::{Epoch, Hold, LaneId, LaneState, Message};
 
 use crate::context::Context;
@@ -26,6 +27,9 @@ use crate::{Awaited, LogCommand};
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;
+
+/// However little memory the hub has, smaller epochs would save none worth having.
+const LEAST_EPOCH_KEYS: usize = 1 << 16;
 
 /// If the leading replica orders nothing of a partition for this many times the allowed silence,
 /// though this replica holds records of it, the leading replica probably cannot reach that source.
@@ -147,7 +151,11 @@ impl Sequencer {
             let (settings, (keys, bytes)) = (context.settings(), size);
             let most =
                 settings.batch_events.max(self.earned_events).min(POSITIONS_PER_LANE - MOST_READS);
-            let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
+            // The hub takes all lanes' keys at once, and should have room for two epochs.
+            let all_events = settings.batch_events * usize::from(context.layout().lanes);
+            let epoch_keys = (settings.window_bytes / 2 / HUB_KEY_BYTES).max(LEAST_EPOCH_KEYS);
+            let most_keys = settings.batch_keys.min(epoch_keys.saturating_mul(most) / all_events);
+            let fitting = most_keys.saturating_mul(events) / keys.max(1);
             let plannable = context.layout().declared_bytes() * 2 / 3 * events / bytes.max(1);
             let fitting = fitting.min(plannable).min(self.runnable_events);
             self.batch_events = fitting.min(self.batch_events * 2).clamp(1, most);

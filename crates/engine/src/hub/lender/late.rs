@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_api::erased::slot_of;
-use ledgerline_protocol::Scan;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, Scan};
 
 use super::{Lender, Made, SCANS_PER_RANGE};
 use crate::hub::cells::LateReturn;
@@ -32,6 +32,21 @@ impl Answer {
 }
 
 impl Lender {
+    /// Stores some of the oldest epoch's large early returns. All lanes' together may not fit into memory.
+    pub(super) fn store_early(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
+        let marked = self.marks.of_mut(self.settled.next());
+        marked.store_large_early(rows, self.setup.layout.limits.stored_bytes())?;
+        self.awaits_room = !marked.unstored.is_empty();
+        Ok(())
+    }
+
+    /// The last epoch of whose early returns no more than one step is left to store.
+    pub fn stored(&self) -> Epoch {
+        let oldest = self.settled.next();
+        let is_stored = oldest <= self.returned && self.marks.of(oldest).unstored.is_empty();
+        if is_stored { oldest } else { self.settled }
+    }
+
     /// Stores what the oldest epoch has written so far. It has then settled, or the hub asks for rows.
     pub(super) fn take_late(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
         let epoch = self.settled.next();

@@ -15,8 +15,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_api::erased::TableSet;
 use ledgerline_protocol::codec::{Malformed, Put};
-use ledgerline_protocol::{Epoch, RangeId, Scan};
+use ledgerline_protocol::{Epoch, RangeId, Scan, Spillable};
 
 use self::late::Answer;
 use super::cells::{Source, Supplied};
@@ -37,9 +38,9 @@ pub(super) const SCANS_PER_RANGE: usize = 1 << 32;
 /// What has come for a range.
 pub(super) enum Delivery {
     /// The next epoch's keys, chunk by chunk, and clients' scans, each with its number on this shard.
-    Keys(Facts, Pieces, Vec<(usize, Scan)>),
+    Keys(Facts, Vec<Spillable>, Vec<(usize, Scan)>),
     /// An epoch's early returns. Every epoch has such a delivery.
-    Early(Epoch, Pieces),
+    Early(Epoch, Vec<Spillable>),
     /// An epoch's next late return, if it has transactions, and whether that is its last.
     Late(Epoch, Option<Bytes>, bool),
     /// The page of the hub's scan with this number.
@@ -48,8 +49,8 @@ pub(super) enum Delivery {
 
 /// What a range has made.
 pub(super) enum Made {
-    /// One for each chunk.
-    Loans(Pieces),
+    /// One for each chunk, and the tables that the epoch may write.
+    Loans(Pieces, TableSet),
     /// The shared rows, or what the hub has asked for.
     Supply(Bytes),
     /// The page of the client's scan with this number.
@@ -61,9 +62,9 @@ pub(super) struct Lender {
     slots: Range<u16>,
     setup: Arc<Setup>,
     marks: Marks,
-    unmarked: VecDeque<(Facts, Pieces)>,
+    unmarked: VecDeque<(Facts, Vec<Spillable>)>,
     scans: BTreeMap<Epoch, Vec<(usize, Scan)>>,
-    early: BTreeMap<Epoch, Pieces>,
+    early: BTreeMap<Epoch, Vec<Spillable>>,
     late: BTreeMap<Epoch, (Option<Bytes>, bool)>,
     /// The last epoch that has passed each step.
     marked: Epoch,
@@ -75,6 +76,8 @@ pub(super) struct Lender {
     reading: Reading,
     /// What the hub has asked for in the next epoch to settle.
     answering: Option<Answer>,
+    /// Whether it has stored a part of large early returns, and must hear that there is room for the next.
+    pub awaits_room: bool,
     pub made: Vec<(Epoch, Made)>,
 }
 
@@ -86,6 +89,7 @@ enum Task {
     Supply,
     Scan,
     Answer,
+    StoreEarly,
     TakeLate,
 }
 
@@ -107,6 +111,7 @@ impl Lender {
             settled,
             reading: Reading::default(),
             answering: None,
+            awaits_room: false,
             made: Vec::new(),
         }
     }
@@ -136,17 +141,24 @@ impl Lender {
 
     /// About how many rows it could work on now. `None` if it has nothing to do.
     pub fn pending_rows(&self) -> Option<usize> {
-        let bytes = |pieces: &Pieces| pieces.iter().map(Bytes::len).sum::<usize>();
+        let bytes = |pieces: &Vec<Spillable>| pieces.iter().map(Spillable::len).sum::<usize>();
         let unmarked: usize = self.unmarked.iter().map(|(_, pieces)| bytes(pieces)).sum();
         let cells = |epoch: Epoch| self.marks.of(epoch.next()).cells.len();
         let rows = match self.next_task()? {
             Task::Mark => 0,
             Task::Lend => cells(self.lent),
             // Storing goes with what frees the window, and these two only copy.
-            Task::TakeEarly => cells(self.returned) / 4,
+            Task::TakeEarly => {
+                let rows = bytes(&self.early[&self.returned.next()]) / USUAL_ITEM_BYTES;
+                cells(self.returned).max(rows / 4) / 4
+            }
             Task::Supply => cells(self.supplied) / 4,
             Task::Scan => 64 * self.scans.values().next().map_or(0, Vec::len),
             Task::Answer => self.answering.as_ref().map_or(0, |answer| answer.keys.len()),
+            Task::StoreEarly => {
+                let parts = self.marks.of(self.settled.next()).unstored.iter();
+                parts.map(Spillable::len).sum::<usize>() / USUAL_ITEM_BYTES
+            }
             Task::TakeLate => {
                 let (piece, _) = &self.late[&self.settled.next()];
                 cells(self.settled).max(piece.as_ref().map_or(0, Bytes::len) / USUAL_ITEM_BYTES)
@@ -177,7 +189,9 @@ impl Lender {
             Some(Task::Scan)
         } else if self.answering.as_ref().is_some_and(Answer::can_go_on) {
             Some(Task::Answer)
-        } else if oldest <= self.returned.min(self.supplied)
+        } else if oldest <= self.returned && self.stored() < oldest && !self.awaits_room {
+            Some(Task::StoreEarly)
+        } else if oldest <= self.stored().min(self.supplied)
             && self.late.keys().next().is_some_and(|&epoch| is_turn_of(epoch, self.settled))
             && self.answering.is_none()
         {
@@ -198,15 +212,16 @@ impl Lender {
     /// Takes steps until it must wait, or has lent rows that a lane waits for.
     pub fn work(&mut self, rows: &mut RangeRows) -> Result<(), Malformed> {
         while let Some(task) = self.next_task() {
-            let has_lent = || self.made.iter().any(|(_, made)| matches!(made, Made::Loans(_)));
+            let has_lent = || self.made.iter().any(|(_, made)| matches!(made, Made::Loans(..)));
             match task {
-                Task::Mark | Task::TakeLate if has_lent() => break,
+                Task::Mark | Task::StoreEarly | Task::TakeLate if has_lent() => break,
                 Task::Mark => self.mark(rows)?,
                 Task::Lend => self.lend(rows),
                 Task::TakeEarly => self.take_early()?,
                 Task::Supply => self.supply(),
                 Task::Scan => self.scan(rows),
                 Task::Answer => self.answer(rows),
+                Task::StoreEarly => self.store_early(rows)?,
                 Task::TakeLate => self.take_late(rows)?,
             }
         }
@@ -214,6 +229,7 @@ impl Lender {
         let last_needed = self.supplied.next().minus(layout.lent_epochs.into());
         let spare_bytes = layout.limits.slice_bytes / usize::from(layout.ranges());
         self.marks.forget(last_needed.min(self.settled), spare_bytes);
+        self.marks.make_room(self.settled, spare_bytes, &self.setup.spill);
         Ok(())
     }
 
@@ -244,7 +260,7 @@ impl Lender {
         let marked = self.marks.of_mut(epoch);
         self.reading.is_cold = marked.read(rows, &mut self.reading, most_bytes).is_err();
         if !self.reading.is_cold {
-            self.made.push((epoch, Made::Loans(marked.write_loans())));
+            self.made.push((epoch, Made::Loans(marked.write_loans(), marked.written_tables)));
             (self.lent, self.reading) = (epoch, Reading::default());
         }
     }
@@ -252,11 +268,15 @@ impl Lender {
     fn take_early(&mut self) -> Result<(), Malformed> {
         self.returned = self.returned.next();
         let marked = self.marks.of_mut(self.returned);
-        marked.take_early(&self.early.remove(&self.returned).expect("they have come"))?;
-        let Marked { cells, rows, is_large, .. } = marked;
+        let pieces = self.early.remove(&self.returned).expect("they have come");
         let layout = &self.setup.layout;
-        *is_large = rows.len() > layout.limits.kept_bytes(cells.len(), layout.ranges().into());
-        Ok(())
+        let bytes = marked.rows.len() + pieces.iter().map(Spillable::len).sum::<usize>();
+        marked.is_large =
+            bytes > layout.limits.kept_bytes(marked.cells.len(), layout.ranges().into());
+        match marked.is_large {
+            true => marked.take_large_early(&pieces, layout.limits.stored_bytes()),
+            false => marked.take_early(&pieces),
+        }
     }
 
     fn supply(&mut self) {
@@ -270,16 +290,8 @@ impl Lender {
             let source = match mark.state {
                 State::Withheld => Source::Withheld,
                 State::Inherited => {
-                    let (epochs_ago, cell) = (mark.written_epochs_ago, mark.written_cell);
-                    let earlier = self.marks.of(facts.epoch.minus(epochs_ago.into()));
-                    let writer = &earlier.cells[cell as usize];
-                    let is_passed = writer.state == State::Passed
-                        && !planted!("a-passed-row-is-supplied-as-it-was-lent");
-                    match writer.is_shared() || is_passed {
-                        true => Source::Kept { epochs_ago, cell },
-                        false if earlier.is_large => Source::Withheld,
-                        false => Source::Here(writer.row(&earlier.rows)),
-                    }
+                    let earlier = self.marks.of(facts.epoch.minus(mark.written_epochs_ago.into()));
+                    earlier.source_of(mark.written_cell, mark.written_epochs_ago)
                 }
                 _ => Source::Here(mark.row(rows)),
             };

@@ -1,12 +1,10 @@
 //! Carrying rows over from the slices of earlier epochs. It is a part of the hub's serial step.
 
-use std::sync::Arc;
-
-use ledgerline_api::erased::{Slot, prefetch};
+use ledgerline_api::erased::{Front, Slot, prefetch};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::Malformed;
 
-use super::{Homes, Slice};
+use super::{Homes, Kept, Slice};
 use crate::hub::cells::{Cell, NO_SUCH_CELL};
 use crate::hub::runner::Runner;
 
@@ -26,16 +24,16 @@ pub(in crate::hub) struct Carried {
 /// Some slots of one epoch, and the slices that have their rows.
 pub(in crate::hub) struct Carrier {
     carried: Vec<Carried>,
-    by_age: Vec<Option<Arc<Slice>>>,
+    by_age: Vec<Option<Kept>>,
 }
 
 impl Slice {
     /// Takes those of its carried slots whose epochs are among the `kept` slices, and leaves the others.
-    pub fn take_carried(&mut self, kept: Vec<Arc<Slice>>) -> Carrier {
+    pub fn take_carried(&mut self, kept: Vec<Kept>) -> Carrier {
         let (Epoch(epoch), mut by_age) = (self.facts.epoch, vec![None; 1 << u8::BITS]);
-        for slice in kept {
-            if let Some(place) = by_age.get_mut((epoch - slice.facts.epoch.0) as usize) {
-                *place = Some(slice);
+        for earlier in kept {
+            if let Some(place) = by_age.get_mut((epoch - earlier.epoch().0) as usize) {
+                *place = Some(earlier);
             }
         }
         let is_here = |it: &Carried| by_age[usize::from(it.epochs_ago)].is_some();
@@ -60,7 +58,14 @@ impl Carrier {
         let mut own = self.carried.iter().filter(|it| usize::from(it.part) == part).peekable();
         while own.peek().is_some() {
             for &Carried { slot, epochs_ago, range, cell, .. } in own.by_ref().take(BURST_ROWS) {
-                let earlier = self.by_age[usize::from(epochs_ago)].as_deref().expect("it is here");
+                let earlier =
+                    match self.by_age[usize::from(epochs_ago)].as_ref().expect("it is here") {
+                        Kept::Whole(slice) => &**slice,
+                        Kept::Rows(last) => {
+                            runner.set_row(slot, Front::of(last.get(range.into(), cell)?));
+                            continue;
+                        }
+                    };
                 let Homes::Cells(cells, places) = &earlier.homes else { return Err(NO_SUCH_CELL) };
                 let cell = cells.get(range.into(), cell)?;
                 prefetch(places, cell);

@@ -5,11 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::{Declaration, Front, Slot, TableId, prefetch_all, table_of};
-use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{LaneId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Carried, Homes, Place, Slice};
+use super::{Carried, Homes, Place, Slice, SlotKeys};
 use crate::Setup;
 use crate::hub::cells::{Kind, Mention, NO_SUCH_CELL, Source, Supplied};
 use crate::hub::facts::Facts;
@@ -70,7 +70,7 @@ impl Slice {
     pub fn load(
         (setup, spares): (&Setup, &SpareFrames),
         (facts, may_part): (Facts, bool),
-        pieces: Vec<(LaneId, Bytes)>,
+        pieces: Vec<(LaneId, Spillable)>,
         supplies: &[Bytes],
     ) -> Result<(Slice, Work), Malformed> {
         let cells = CellNumbers::of(supplies, facts.keys)?;
@@ -106,7 +106,7 @@ impl Slice {
             }
         }
         let (mut uses, mut use_ends) = (Vec::with_capacity(facts.keys), Vec::new());
-        let work = Work::read(pieces, |transaction, reader| {
+        let work = Work::read(pieces, |transaction, reader, piece| {
             let part =
                 loading.parting.of_transaction.get(use_ends.len()).map_or(0, |&it| it.into());
             let first_use = uses.len();
@@ -128,7 +128,7 @@ impl Slice {
                 },
             )?;
             use_ends.push(uses.len() as u32);
-            loading.runners[part].add(transaction, &uses[first_use..], setup)
+            loading.runners[part].add_from(piece, transaction, &uses[first_use..], setup)
         })?;
         let Loading { runners, parting, places, lent_bytes, .. } = loading;
         let mut slice = Slice {
@@ -156,41 +156,47 @@ impl Slice {
         work: &mut Work,
         numbers: Range<usize>,
     ) -> Result<Slice, Malformed> {
-        let (mut keys, mut index) = (Vec::<Bytes>::new(), HashTable::<Slot>::new());
+        let (mut keys, mut index) = (SlotKeys::default(), HashTable::<Slot>::new());
         let (mut uses, mut use_ends, first) = (Vec::new(), Vec::new(), numbers.start);
-        let (mut transactions, mut declaration, mut declared_bytes) =
+        let (mut declared_again, mut declaration, mut declared_bytes) =
             (Vec::new(), Declaration::default(), 0);
         let absent = Front::default();
         let hash = |key: &[u8]| xxh3_64_with_seed(key, setup.ledger);
         for number in numbers {
-            let (lane, mut bytes) = work.get(number);
-            if let Opened::Undeclared(stream, record) = Opened::read(lane, &mut Reader(&bytes))? {
-                let (mut parcel, mut declared) = (Vec::new(), Vec::new());
+            let (lane, piece, place) = work.find(number);
+            let (piece, mut declared) = (piece.clone(), Vec::new());
+            let mut transaction = Opened::read(lane, &mut Reader(piece.part(place)))?;
+            if let Opened::Undeclared(stream, record) = transaction {
+                // The application is not to read bytes that may come from the disk again.
+                let (record, mut parcel) = (piece.copy_of(record), Vec::new());
                 declare_again(
                     setup,
-                    (stream, record),
+                    (stream, &record),
                     (lane, &mut work.schemas),
                     &mut declaration,
                     &mut parcel,
                 )?;
                 Transaction::Event(stream, &parcel).write(&mut declared);
                 declared_bytes += declared.len();
-                bytes = declared.into();
+                transaction = Opened::read(lane, &mut Reader(&declared))?;
             }
-            let (transaction, first_use) = (Opened::read(lane, &mut Reader(&bytes))?, uses.len());
+            let first_use = uses.len();
             transaction.each_key(|key| {
-                let key_of = |slot: &Slot| &keys[slot.0 as usize][..];
+                let key_of = |slot: &Slot| keys.get(*slot);
                 let entry = index.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
                 let slot = *entry.or_insert_with(|| runner.add_row(table_of(key), absent)).get();
                 if slot.0 as usize == keys.len() {
-                    keys.push(bytes.slice_ref(key));
+                    keys.push(key);
                 }
                 uses.push(slot);
                 Ok(())
             })?;
-            runner.add(transaction, &uses[first_use..], setup)?;
+            match declared.is_empty() {
+                true => runner.add_from(&piece, transaction, &uses[first_use..], setup)?,
+                false => runner.add(transaction, &uses[first_use..], setup)?,
+            }
             use_ends.push(uses.len() as u32);
-            transactions.push((lane, bytes));
+            declared_again.push(declared.into_boxed_slice());
             if uses.len() >= KEYS_PER_SLICE || declared_bytes > setup.layout.limits.slice_bytes {
                 break;
             }
@@ -209,7 +215,7 @@ impl Slice {
             carried: Vec::new(),
             lent_bytes: 0,
             named_slots: keys.len(),
-            homes: Homes::Keys { keys, transactions },
+            homes: Homes::Keys { keys, declared_again },
         })
     }
 }

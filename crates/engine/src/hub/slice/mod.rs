@@ -4,16 +4,17 @@
 //! [parts](super::parts). Later slices name their rows by key.
 
 mod carrying;
+mod kept;
 mod loading;
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use ledgerline_api::erased::{Frame, Front, Slot};
+use ledgerline_api::erased::{Frame, Front, Slot, capacity_bytes};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 pub(super) use self::carrying::{Carried, Carrier};
+pub(super) use self::kept::Kept;
 use super::cells::{Kind, LateReturn, Mention};
 use super::facts::Facts;
 use super::opened::Opened;
@@ -46,11 +47,38 @@ pub(super) struct Slice {
 /// What each slot stands for.
 enum Homes {
     Cells(CellNumbers, Vec<Place>),
-    /// Such a slice also has its own copy of each transaction, since some were not declared before.
     Keys {
-        keys: Vec<Bytes>,
-        transactions: Vec<(LaneId, Bytes)>,
+        keys: SlotKeys,
+        /// Each transaction that its lane had not declared. It is empty for the others.
+        declared_again: Vec<Box<[u8]>>,
     },
+}
+
+/// The key of each slot, end to end.
+#[derive(Default)]
+struct SlotKeys {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl SlotKeys {
+    fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    fn push(&mut self, key: &[u8]) {
+        self.bytes.extend_from_slice(key);
+        self.ends.push(self.bytes.len());
+    }
+
+    fn get(&self, Slot(slot): Slot) -> &[u8] {
+        let start = slot.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
+        &self.bytes[start..self.ends[slot as usize]]
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.len() as u32).map(|slot| self.get(Slot(slot)))
+    }
 }
 
 /// A part in the upper bits, and a slot there. For a row that every part has, it is an index among those.
@@ -76,9 +104,25 @@ impl Place {
 impl Slice {
     /// One of its transactions.
     pub fn open<'a>(&'a self, transaction: usize, work: &'a Work) -> Result<Opened<'a>, Malformed> {
-        let Homes::Keys { transactions, .. } = &self.homes else { return work.open(transaction) };
-        let (lane, bytes) = &transactions[transaction];
-        Opened::read(*lane, &mut Reader(bytes))
+        let number = self.first + transaction;
+        match &self.homes {
+            Homes::Keys { declared_again, .. } if !declared_again[transaction].is_empty() => {
+                let (lane, ..) = work.find(number);
+                Opened::read(lane, &mut Reader(&declared_again[transaction]))
+            }
+            _ => work.open(number),
+        }
+    }
+
+    /// What an epoch's first slice has allocated, or keeps from being freed.
+    fn memory_bytes(&self) -> usize {
+        let frames: usize = self.runners.iter().map(Runner::memory_bytes).sum();
+        let places = match &self.homes {
+            Homes::Cells(_, places) => capacity_bytes(places),
+            Homes::Keys { .. } => 0,
+        };
+        let uses = capacity_bytes(&self.uses) + capacity_bytes(&self.use_ends);
+        frames + places + uses + self.part_of.capacity() + self.missing.capacity()
     }
 
     /// How many of its transactions have run.
@@ -178,7 +222,7 @@ impl Slice {
                 }
             }
             Homes::Keys { keys, .. } => {
-                let all = keys.iter().map(|key| &key[..]).zip((0..).map(Slot));
+                let all = keys.iter().zip((0..).map(Slot));
                 by_key.extend(all.filter(|&(_, slot)| frames[0].is_changed(slot)));
             }
         }

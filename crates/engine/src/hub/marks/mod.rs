@@ -8,18 +8,20 @@
 //! An epoch instead has a small table of its own keys, for a moment. The hashes of the keys that the earlier
 //! epochs may write are read past that, in order.
 
+mod settled;
+
 use std::collections::VecDeque;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use bytes::Bytes;
 use ledgerline_api::erased::{
-    Front, TableId, append_short, prefetch, prefetch_after, slot_of, table_of,
+    Front, TableId, TableSet, append_short, prefetch, prefetch_after, slot_of, table_of,
 };
-use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{Epoch, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::by_cell::ByCell;
 use super::cells::{Cell, Row};
 use super::facts::Facts;
 use super::scopes::ScopeMarks;
@@ -29,11 +31,8 @@ use crate::transaction::Key;
 
 /// A cell's number takes two more bits in a loan.
 const MOST_KEY_BYTES: usize = 1 << 30;
-/// The memory of a forgotten epoch is kept if its keys and rows took no more than this each, for so many epochs.
-const USUAL_CELL_BYTES: usize = 128;
 /// Only for sizing an epoch's table.
 const USUAL_KEY_BYTES: usize = 10;
-const MOST_SPARES: usize = 2;
 const NO_CELL: Cell = Cell::MAX;
 /// With so many bits for each bucket of an epoch's table, at most one other key in 32 passes its filter.
 const FILTER_BITS_PER_BUCKET: usize = 32;
@@ -48,6 +47,10 @@ pub(super) struct Marks {
     epochs: VecDeque<Marked>,
     spare: Vec<Marked>,
     scopes: ScopeMarks,
+    /// This range's share of the window's room.
+    room_bytes: usize,
+    /// The last settled epoch that has been given its lasting form.
+    reviewed: Epoch,
 }
 
 /// Finds the cells of the epoch that is being marked.
@@ -77,6 +80,9 @@ pub(super) struct Marked {
     /// Where among those each mention of a key begins that a lane has written in a private scope.
     pub appended: Vec<u32>,
     pub are_early_rows_stored: bool,
+    /// If it is large, the parts of its early returns that are yet to be stored. They are not in `rows`.
+    pub unstored: VecDeque<Spillable>,
+    pub written_tables: TableSet,
     /// Whether those are too large to keep once the epoch has settled. It is known with the early returns.
     pub is_large: bool,
     /// The hash and the cell of each key that it may write, and no later epoch may.
@@ -86,6 +92,8 @@ pub(super) struct Marked {
     pub shared: Vec<Cell>,
     /// The cells that are scopes.
     pub scopes: Vec<Cell>,
+    /// Once it has settled, this may take the place of its keys, cells and rows.
+    residue: Option<ByCell>,
 }
 
 #[derive(Clone, Copy)]
@@ -237,11 +245,20 @@ impl Index {
 impl Marks {
     pub fn new(slots: Range<u16>, setup: &Setup) -> Marks {
         let (epochs, spare) = (VecDeque::new(), Vec::new());
-        Marks { slots, seed: setup.ledger, epochs, spare, scopes: ScopeMarks::new(setup) }
+        let ranges = usize::from(setup.layout.ranges() / setup.layout.shards);
+        Marks {
+            slots,
+            seed: setup.ledger,
+            epochs,
+            spare,
+            scopes: ScopeMarks::new(setup),
+            room_bytes: setup.settings.window_bytes / ranges,
+            reviewed: Epoch(0),
+        }
     }
 
     /// Gives the next epoch's keys their cells. There is a piece for each chunk.
-    pub fn mark(&mut self, facts: Facts, pieces: &[Bytes]) -> Result<(), Malformed> {
+    pub fn mark(&mut self, facts: Facts, pieces: &[Spillable]) -> Result<(), Malformed> {
         let mut marked = Marked { facts, ..self.spare.pop().unwrap_or_default() };
         let index = self.give_cells(pieces, &mut marked)?;
         let mut reach = (facts.epoch.0 - facts.lent_after.0 - 1) as usize;
@@ -256,13 +273,14 @@ impl Marks {
     }
 
     /// Gives each distinct key a cell.
-    fn give_cells(&self, pieces: &[Bytes], marked: &mut Marked) -> Result<Index, Malformed> {
-        let bytes: usize = pieces.iter().map(Bytes::len).sum();
+    fn give_cells(&self, pieces: &[Spillable], marked: &mut Marked) -> Result<Index, Malformed> {
+        let bytes: usize = pieces.iter().map(Spillable::len).sum();
         if bytes > MOST_KEY_BYTES {
             return Err(Malformed("an epoch has too many keys"));
         }
         let Marked { facts, keys, cells, uses, chunk_ends, .. } = marked;
-        pieces.iter().for_each(|piece| keys.extend_from_slice(piece));
+        keys.reserve(bytes);
+        pieces.iter().for_each(|piece| piece.read(|piece| keys.extend_from_slice(piece)));
         let expected = (bytes / USUAL_KEY_BYTES).min(facts.keys);
         cells.reserve(expected);
         uses.reserve(expected);
@@ -305,10 +323,17 @@ impl Marks {
             }
             chunk_ends.push(uses.len() as u32);
         }
-        let Marked { cells, handles, written_hashes, written_cells, .. } = marked;
+        let Marked { cells, handles, written_hashes, written_cells, written_tables, .. } = marked;
         handles.resize(cells.len(), RowHandle::default());
         written_cells.extend((0..).zip(&*cells).filter(|it| it.1.may_write).map(|it| it.0));
         written_hashes.extend(written_cells.iter().map(|&cell| index.links[cell as usize].0));
+        // Keys come sorted by their tables.
+        let mut last = None;
+        for table in written_cells.iter().map(|&cell| cells[cell as usize].table) {
+            if last.replace(table) != Some(table) {
+                written_tables.insert(table);
+            }
+        }
         Ok(index)
     }
 
@@ -324,7 +349,9 @@ impl Marks {
         }
         for mark in marks {
             let Marked { cells, rows, .. } = earlier(mark);
-            prefetch(rows, cells[mark.written_cell as usize].row_start as usize);
+            if let Some(writer) = cells.get(mark.written_cell as usize) {
+                prefetch(rows, writer.row_start as usize);
+            }
         }
     }
 
@@ -337,30 +364,6 @@ impl Marks {
     pub fn of_mut(&mut self, epoch: Epoch) -> &mut Marked {
         let index = (epoch.0 - self.epochs[0].facts.epoch.0) as usize;
         &mut self.epochs[index]
-    }
-
-    /// Forgets the epochs up to this one. The memory of an ordinary one is used again.
-    pub fn forget(&mut self, last: Epoch, most_spare_bytes: usize) {
-        while let Some(mut marked) = self.epochs.pop_front_if(|it| it.facts.epoch <= last) {
-            let most_bytes = most_spare_bytes.max(USUAL_CELL_BYTES * marked.cells.len());
-            if marked.keys.capacity() + marked.rows.capacity() > most_bytes
-                || self.spare.len() >= MOST_SPARES
-            {
-                continue;
-            }
-            marked.keys.clear();
-            marked.cells.clear();
-            marked.handles.clear();
-            marked.uses.clear();
-            marked.chunk_ends.clear();
-            marked.rows.clear();
-            marked.written_hashes.clear();
-            marked.written_cells.clear();
-            marked.scopes.clear();
-            marked.appended.clear();
-            marked.are_early_rows_stored = false;
-            self.spare.push(marked);
-        }
     }
 }
 
@@ -380,14 +383,16 @@ impl Marked {
         }
         for &(epoch, place) in &likely {
             let Marked { keys, cells, written_cells, .. } = &*window[epoch];
-            prefetch(keys, cells[written_cells[place] as usize].key_start as usize);
+            if let Some(writer) = cells.get(written_cells[place] as usize) {
+                prefetch(keys, writer.key_start as usize);
+            }
         }
         let (Marked { keys, cells, .. }, epochs) = (self, window.len());
         // Newer writers come last and prevail, and a removal moves no place that is still to come.
         for (epoch, place) in likely.into_iter().rev() {
             let earlier = &mut *window[epoch];
             let written_cell = earlier.written_cells[place];
-            let key = earlier.cells[written_cell as usize].key(&earlier.keys);
+            let key = earlier.written_key(written_cell);
             let is_same = |cell: Cell| cells[cell as usize].key(keys) == key;
             let Some(cell) = index.find(earlier.written_hashes[place], is_same) else { continue };
             let (mark, hides) =

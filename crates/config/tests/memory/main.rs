@@ -126,13 +126,14 @@ impl Shape {
     }
 
     fn assert_fits(&self) {
+        let job = Job { padding: format!("{} bytes", self.job.padding.len()), ..self.job.clone() };
+        println!("{:?}", Shape { job, ..*self });
         let (log, reports) = self.log();
         let mut cluster = Cluster::new(self.shards, log, self.job.letters);
         cluster.run(Epoch(self.epochs), self.slow);
         let peaks = Vec::from_iter((0..self.shards.into()).map(allocator::take_peak_bytes));
-        let job = Job { padding: format!("{} bytes", self.job.padding.len()), ..self.job.clone() };
         let mib = Vec::from_iter(peaks.iter().map(|bytes| bytes >> 20));
-        println!("{:?} took {mib:?} MiB", Shape { job, ..*self });
+        println!("The nodes took {mib:?} MiB.");
         assert!(cluster.reports == reports, "the results are not those of a serial run");
         assert!(peaks.iter().all(|&bytes| bytes <= ENGINE_BYTES), "a node is past its memory");
     }

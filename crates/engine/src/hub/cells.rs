@@ -162,11 +162,16 @@ impl<Part: AsRef<[u8]>> LateReturn<Part> {
     }
 }
 
+/// The most that the lengths in a late return take.
+const LENGTHS_BYTES: usize = 4 * 10 + size_of::<u64>();
+
 impl LateReturn<Vec<u8>> {
     /// The part that is nearly always the only one stays where it is, so the lengths come last.
     pub fn into_piece(self) -> Vec<u8> {
         let mut piece = self.by_cell;
         let start = piece.len();
+        piece
+            .reserve_exact(self.by_key.len() + self.asked.len() + self.scans.len() + LENGTHS_BYTES);
         [self.by_key, self.asked, self.scans].iter().for_each(|part| piece.put_bytes(part));
         piece.put_count(self.most_bytes);
         piece.put_fixed(start as u64);

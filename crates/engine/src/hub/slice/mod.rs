@@ -208,7 +208,7 @@ impl Slice {
     }
 
     /// The rows that it has changed, for each range.
-    pub fn returns(&self, Setup { layout, .. }: &Setup) -> Vec<LateReturn<Vec<u8>>> {
+    pub fn returns(&self, setup @ Setup { layout, .. }: &Setup) -> Vec<LateReturn<Vec<u8>>> {
         let mut returns = vec![LateReturn::<Vec<u8>>::default(); layout.ranges().into()];
         let frames = Vec::from_iter(self.runners.iter().map(Runner::frame));
         let mut by_key = Vec::new();
@@ -228,8 +228,18 @@ impl Slice {
         }
         let in_scopes = frames[0].changed_in_scopes();
         let unnamed = in_scopes.filter(|(_, slot)| slot.0 as usize >= self.named_slots);
-        for (key, slot) in by_key.into_iter().chain(unnamed) {
-            let out = &mut returns[usize::from(layout.range_of(key).0)].by_key;
+        by_key.extend(unnamed);
+        let range_of = |key| usize::from(layout.range_of(key).0);
+        // A buffer that grows by doubling would take three times a huge event's rows.
+        if setup.is_huge(frames[0].produced_bytes()) {
+            let mut sizes = vec![0; returns.len()];
+            for &(key, slot) in &by_key {
+                sizes[range_of(key)] += key.len() + frames[0].front(slot).len() + size_of::<u64>();
+            }
+            returns.iter_mut().zip(sizes).for_each(|(late, size)| late.by_key.reserve_exact(size));
+        }
+        for (key, slot) in by_key {
+            let out = &mut returns[range_of(key)].by_key;
             out.put_bytes(key);
             out.put_optional(frames[0].row(slot));
         }

@@ -172,6 +172,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+- [the-receivers-room](the-receivers-room.md): the hub and the owners bound the sum of all lanes' epochs, and no payload changes.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 
 ## Deploys, resizes and failures

@@ -133,7 +133,7 @@ re-encoded on its way or dealt to executors: `a-round-overtakes-an-append`, `for
 
 ## What is missing
 
-- **One epoch's work is in memory whole** at the hub. Only the bounds on declared keys and on batches limit it.
+- **One epoch's keys are in memory whole** at the hub, up to the bound on declared keys. [Its events need not be](the-receivers-room.md).
 - **Scopes are shared, but for [private appends](scopes-on-the-hub.md),** and a table's written scope withholds all its named rows. So such an epoch has a serial round trip, and one thread.
 - **Ranges have no home thread.** A row is read on one core and stored on another, and misses the cache twice. [between-jobs](between-jobs.md) has the profile.
 - **A checkpoint costs one round trip,** which matters when early checkpoints come several times a second.

@@ -181,6 +181,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
 - [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
 - [On one node, a look-up missed the writes of the epoch before](a-look-up-missed-the-epoch-before.md)
+- [An ordinary backlog took the hub to twice its memory](a-backlog-fills-the-hubs-memory.md)
+- [Look-ups of small rows took the hub to three times its memory](small-look-ups-fill-the-hubs-memory.md)
+- [The largest batches of all lanes ended both replicas of the hub, at every start](all-lanes-overrun-the-hub.md)
+- [Eight large events ended both replicas of their rows' owner](all-lanes-overrun-an-owner.md)
+- [A burst of events with many keys took a node past its memory](a-burst-of-keys-overruns-its-owner.md)
+- [One event with a chain of look-ups read a whole table into memory](a-chain-of-look-ups-reads-the-table.md)
 
 ## In the tests and checkers
 

@@ -87,7 +87,8 @@ impl Budget {
     /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
     /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
-    /// The earliest timers get a sixteenth.
+    /// The earliest timers get a sixteenth. The hub and an owner take all lanes at once, so their room
+    /// does not go by this node's lanes.
     pub(super) fn fit(self, wanted: Settings, extra_epochs: u64) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);

@@ -22,6 +22,9 @@ use ledgerline_protocol::{
 use crate::allocator::{as_node, outside};
 use crate::load;
 
+/// No shape needs half as much from the state store.
+const MOST_FETCHED_BYTES: usize = 6 << 30;
+
 /// Spills as a node does: beyond its share, and only pieces that are worth a file.
 struct Disk {
     room_bytes: usize,
@@ -79,6 +82,9 @@ struct Node {
     done: Epoch,
 }
 
+/// What each event has reported, by its partition and offset.
+pub type Reports = BTreeMap<(u32, u64), u64>;
+
 pub struct Cluster {
     nodes: Vec<Node>,
     layout: Layout,
@@ -87,9 +93,9 @@ pub struct Cluster {
     reading: BTreeMap<LaneId, usize>,
     rows: HashMap<Vec<u8>, Vec<u8>>,
     stock: (TableId, Vec<u8>),
+    fetched_bytes: usize,
     now: Duration,
-    /// What each event has reported, by its partition and offset.
-    pub reports: BTreeMap<(u32, u64), u64>,
+    pub reports: Reports,
 }
 
 impl Cluster {
@@ -130,6 +136,7 @@ impl Cluster {
             log,
             reading: BTreeMap::new(),
             rows: HashMap::new(),
+            fetched_bytes: 0,
             now: Duration::ZERO,
             reports: BTreeMap::new(),
         }
@@ -193,6 +200,8 @@ impl Cluster {
                         break;
                     }
                 }
+                self.fetched_bytes += fetched.bytes();
+                assert!(self.fetched_bytes < MOST_FETCHED_BYTES, "it reads the whole table");
                 own.inputs.push_back(Input::Fetched(fetched));
             }),
             Output::Flush(changes) => {

@@ -15,11 +15,12 @@ use ledgerline_config::LEAST_MEMORY_MIB;
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{ChunkBuilder, Epoch, LaneId, Partition, Position};
+use ledgerline_release::Format;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, Reports};
 use self::load::{Job, Kind};
 
 /// The rest of the node's memory, and of the quarter beyond it, is for the shell and for jobs that run side by side.
@@ -30,6 +31,7 @@ struct Shape {
     shards: u16,
     lanes: u16,
     epochs: u64,
+    format: Format,
     /// The epoch that ends in a checkpoint, if there are so many.
     checkpoint: u64,
     /// How many events each batch has.
@@ -48,8 +50,16 @@ const TRANSFER: Job = Job {
     letters: 8,
     padding: String::new(),
 };
-const BACKLOG: Shape =
-    Shape { shards: 4, lanes: 8, epochs: 11, checkpoint: 11, events: 0, job: TRANSFER, slow: 0 };
+const BACKLOG: Shape = Shape {
+    shards: 4,
+    lanes: 8,
+    epochs: 11,
+    format: Format::FIRST,
+    checkpoint: 11,
+    events: 0,
+    job: TRANSFER,
+    slow: 0,
+};
 
 impl Shape {
     /// Any shape within the limits on an event and on a batch, and of a size that takes seconds.
@@ -66,7 +76,7 @@ impl Shape {
             .min(9_000 / steps);
         let padding = pick(&[0, 0, 0, 1_000, 60_000]);
         let (lanes, epochs) = (pick(&[1, 4, 8, 32, 64]), pick(&[1, 3, 11]));
-        let event_bytes = rows * steps * (letters + 250) + padding + 500;
+        let event_bytes = rows * steps * steps * (letters + 250) + padding + 500;
         let fitting = (pick(&[400, 1_200]) << 20) / event_bytes / lanes / epochs;
         let job = Job {
             kind,
@@ -82,6 +92,7 @@ impl Shape {
             shards: shards as u16,
             lanes: lanes as u16,
             epochs: if fitting == 0 { 1 } else { epochs },
+            format: if steps > 1 || seed.is_multiple_of(2) { Format::NINTH } else { Format::FIRST },
             checkpoint: pick(&[1, 2, 11]),
             events: fitting.clamp(1, ((16 << 20) / (padding + 120)).min(200_000)),
             job,
@@ -90,7 +101,7 @@ impl Shape {
     }
 
     /// Each lane's batches, and what each event reports in a serial run.
-    fn log(&self) -> (Vec<Vec<Bytes>>, BTreeMap<(u32, u64), u64>) {
+    fn log(&self) -> (Vec<Vec<Bytes>>, Reports) {
         let mut log = vec![Vec::new(); self.lanes.into()];
         let mut digests = vec![0; self.lanes.into()];
         let (mut job, mut counts, mut reports) =
@@ -111,6 +122,7 @@ impl Shape {
                 [vec![chunk.finish(Partition::of_source(StreamId(0), lane.into()), from, to)]];
             let is_checkpoint = (epoch, lane) == (self.checkpoint, 0);
             let header = Header {
+                format: self.format,
                 lane: LaneId(lane),
                 epoch: Epoch(epoch),
                 follows: digests[usize::from(lane)],
@@ -171,8 +183,15 @@ fn the_largest_events_of_all_lanes_fit_at_one_owner() {
 #[test]
 fn an_event_that_guesses_at_a_chain_of_rows_fits() {
     let job = Job { kind: Kind::LookUp(40), rows: 100, ids: 100_003, letters: 8_000, ..TRANSFER };
-    for shards in [1, 2] {
-        Shape { shards, lanes: 1, epochs: 1, events: 1, job: job.clone(), ..BACKLOG }.assert_fits();
+    Shape { shards: 2, lanes: 1, epochs: 1, events: 1, job, ..BACKLOG }.assert_fits();
+}
+
+#[test]
+fn such_an_event_ends_however_large_the_table_is() {
+    let job = Job { kind: Kind::LookUp(20), rows: 100, ids: 1 << 40, letters: 8_000, ..TRANSFER };
+    for (shards, format) in [(1, Format::FIRST), (2, Format::NINTH)] {
+        let job = job.clone();
+        Shape { shards, format, lanes: 1, epochs: 1, events: 1, job, ..BACKLOG }.assert_fits();
     }
 }
 

@@ -6,6 +6,7 @@ use ledgerline_api::erased::{
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, Scan};
+use ledgerline_release::Format;
 
 /// What holds for a whole epoch, or a batch's share in that.
 #[derive(Clone, Copy, Default)]
@@ -13,6 +14,8 @@ pub(super) struct Facts {
     pub epoch: Epoch,
     /// The epoch is lent once this one has settled. The marks of those between the two count.
     pub lent_after: Epoch,
+    /// That of lane 0's batch. Only the hub knows it, which is that lane's sequencer.
+    pub format: Format,
     pub boundary: Boundary,
     pub time: LedgerTime,
     pub calendar: CalendarTime,

@@ -40,6 +40,8 @@ pub(super) struct LookedUp {
     missed: RefCell<Missed>,
     /// What each range has been asked for.
     asked: Vec<(Vec<Bytes>, Vec<Scan>)>,
+    /// The keys that the last answer had no room for, each with its place among those of its range.
+    left_out: BTreeMap<Bytes, usize>,
     /// About the size of all this.
     pub bytes: usize,
     /// Once it spills, the rows that events have read and that are yet to be checked, by their addresses.
@@ -69,24 +71,26 @@ impl LookedUp {
             && missed.keys.len() < limits.slice_bytes / 2
     }
 
-    /// Asks each range for what has been missed. The order of the misses may differ between replicas, so only
-    /// a hub that `is_alone` goes by it. Only the first misses are sure, and an answer may leave the last out.
+    /// Asks each range for what has been missed. That does not depend on the order of the misses, which may
+    /// differ between replicas.
+    ///
+    /// If it `takes_turns`, keys that the last answer left out come first. Otherwise an event's guesses, which
+    /// change with each answer, can keep out the rows that it really needs until the whole table is here.
     pub fn ask(
         &mut self,
         returns: &mut [LateReturn<Vec<u8>>],
-        is_alone: bool,
+        takes_turns: bool,
         Setup { layout, .. }: &Setup,
     ) {
         let Missed { keys, mut spans, .. } = self.missed.take();
         let all = Bytes::from(keys);
         let mut reader = Reader(&all);
         let mut keys = Vec::from_iter(std::iter::from_fn(|| reader.bytes().ok()));
-        if is_alone {
-            let mut seen = BTreeSet::new();
-            keys.retain(|&key| seen.insert(key));
-        } else {
-            keys.sort_unstable();
-            keys.dedup();
+        keys.sort_unstable();
+        keys.dedup();
+        let left_out = std::mem::take(&mut self.left_out);
+        if takes_turns && !left_out.is_empty() {
+            keys.sort_by_cached_key(|&key| left_out.get(key).copied().unwrap_or(usize::MAX));
         }
         spans.sort_unstable();
         // Events that take from one queue each need the rows after the last one's.
@@ -140,8 +144,11 @@ impl LookedUp {
                 let row = rows.optional()?.map(|row| answer.slice_ref(row));
                 self.learn_row(key, row, &setup.application);
             }
-            for key in keys.filter(|_| planted!("the-hub-takes-a-withheld-look-up-for-absent")) {
-                self.learn_row(key, None, &setup.application);
+            for (place, key) in keys.enumerate() {
+                match planted!("the-hub-takes-a-withheld-look-up-for-absent") {
+                    true => self.learn_row(key, None, &setup.application),
+                    false => _ = self.left_out.insert(key, place),
+                }
             }
             for mut scan in scans {
                 if let Some(page) = reader.optional()? {

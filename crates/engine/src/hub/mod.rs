@@ -43,6 +43,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::{Epoch, LaneId, Step};
+use ledgerline_release::Format;
 
 use self::facts::Facts;
 use self::host::Host;
@@ -72,6 +73,8 @@ pub(crate) struct Roles {
 
 struct Duties {
     keys: Option<Awaited>,
+    /// As [`Facts::format`].
+    format: Format,
     facts: Option<Facts>,
     batches: BTreeMap<LaneId, Passage>,
 }
@@ -145,7 +148,10 @@ impl Roles {
         let this = shard.context.shard().0;
         let keys = shard.context.layout().all_lanes().map(|it| name(epoch, Step::Keys, it.0, this));
         let keys = Some(self.mail.expect(keys, shard));
-        self.epochs.insert(epoch, Duties { keys, facts: None, batches: BTreeMap::new() });
+        self.epochs.insert(
+            epoch,
+            Duties { keys, format: Format::default(), facts: None, batches: BTreeMap::new() },
+        );
     }
 
     /// The newest open or done epoch that is sure to run in this configuration. The facts of all before
@@ -164,6 +170,9 @@ impl Roles {
     /// Has one of this sequencer's batches declared.
     pub fn declare(&mut self, batch: Batch, shard: &mut Shard) {
         let duties = self.epochs.get_mut(&batch.header.epoch).expect("its epoch is open");
+        if batch.header.lane == LaneId(0) {
+            duties.format = batch.header.format;
+        }
         duties.batches.insert(batch.header.lane, Passage::begin(batch, shard));
     }
 
@@ -235,7 +244,7 @@ impl Roles {
         let window_start = epoch.minus(lent_epochs.into());
         // A checkpoint empties the window, so a replica that starts from it lacks no mark.
         let lent_after = window_start.max(self.checkpoint);
-        let mut facts = Facts { epoch, lent_after, ..Facts::default() };
+        let mut facts = Facts { epoch, lent_after, format: duties.format, ..Facts::default() };
         let (mut keys, mut scans, mut busy_lanes) = (Vec::new(), Vec::new(), Vec::new());
         for (lane, pieces) in (0..).map(LaneId).zip(&lanes) {
             let (first, rest) = pieces.split_first().ok_or(MISSHAPEN)?;

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{Progress, Slot};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Spillable};
+use ledgerline_release::Format;
 
 use super::cells::{LateReturn, Mention};
 use super::facts::Facts;
@@ -274,8 +275,10 @@ impl Run {
             }
             progress = Progress::Done;
         }
+        // What it asks for shows in the payloads, but a lone node has nobody to agree with.
+        let takes_turns = makes_calls || self.facts.format >= Format::NINTH;
         match progress {
-            Progress::Missed => self.looked_up.ask(&mut returns, makes_calls, setup),
+            Progress::Missed => self.looked_up.ask(&mut returns, takes_turns, setup),
             _ => self.ask(&mut returns, setup)?,
         }
         let parcels = Parcels::new(outcomes, returns, first + ran);

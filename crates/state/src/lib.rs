@@ -18,9 +18,11 @@ mod files;
 mod filter;
 mod folder;
 mod manifest;
+mod open_files;
 mod packed;
 mod resident;
 mod scratch;
+mod seal;
 mod sorted_file;
 mod tables;
 mod worker;
@@ -52,6 +54,7 @@ use self::filter::{Filters, SavedFilter};
 use self::folder::{Folder, Mark, Owner};
 pub use self::resident::Image;
 pub use self::scratch::ScratchStore;
+use self::seal::Seal;
 use self::tables::Tables;
 use self::worker::Worker;
 pub use self::writer::{Load, Writer};
@@ -76,6 +79,8 @@ pub struct StateStore {
     scanner: Worker,
     /// Indexes, folds and deletes row files.
     tender: Worker,
+    /// Decides how each table is compacted.
+    compactor: Worker,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -85,7 +90,7 @@ pub struct StateStore {
     newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
     /// Held while the label is replaced.
-    labelling: Mutex<()>,
+    seal: Mutex<Seal>,
 }
 
 impl StateStore {
@@ -117,7 +122,7 @@ impl StateStore {
             open_database(&folder, application.tables(), &expiry, database_bytes, resources.cores)
         };
         let mut set_aside = None;
-        let (database, appended, mark) = match open() {
+        let (database, appended, mark, seal) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
@@ -150,8 +155,12 @@ impl StateStore {
                 let tables = tables.clone();
                 move |is_stopped| tables.tend_row_files(is_stopped)
             }),
+            compactor: Worker::start("compaction", {
+                let tables = tables.clone();
+                move |is_stopped| tables.review_compactions(is_stopped)
+            }),
             tables,
-            labelling: Mutex::new(()),
+            seal: Mutex::new(seal),
             names: names.into_iter().map(String::from).collect(),
             resources,
             set_aside,
@@ -294,7 +303,8 @@ impl StateStore {
     /// Blocks until no table moves, no filter is being built and no row file needs work. Fetches need
     /// not wait for this.
     pub fn wait_until_warm(&self) {
-        while self.mover.is_busy() || self.scanner.is_busy() || self.tender.is_busy() {
+        let workers = [&self.mover, &self.scanner, &self.tender, &self.compactor];
+        while workers.into_iter().any(Worker::is_busy) {
             std::thread::sleep(WARMING_POLL);
         }
     }
@@ -306,6 +316,11 @@ impl StateStore {
 
     fn name_of(&self, table: TableId) -> &str {
         &self.names[usize::from(table.0)]
+    }
+
+    /// The size of its tables' files.
+    pub fn disk_bytes(&self) -> u64 {
+        self.report().tables.iter().map(|table| table.disk_bytes).sum()
     }
 
     /// How many tables it has room for.
@@ -352,7 +367,7 @@ fn open_database(
     expiry: &Expiry,
     cache_bytes: usize,
     cores: usize,
-) -> Result<(Database, Appended, Option<Mark>)> {
+) -> Result<(Database, Appended, Option<Mark>, Seal)> {
     let mark = folder.recover()?;
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
@@ -368,11 +383,9 @@ fn open_database(
         _ if is_shortage(&error) => folder.disk_error("open the tables", error),
         _ => folder.corrupt(error),
     })?;
-    if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {
-        return Err(folder.corrupt("they are older than their label"));
-    }
+    let seal = Seal::open(folder, &database, mark.as_ref())?;
     let piles = mark.as_ref().map(|mark| mark.piles.clone()).unwrap_or_default();
-    Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark))
+    Ok((database, Appended::open(folder, tables.len(), &piles, floors)?, mark, seal))
 }
 
 /// A report on a state store, for `status` and metrics.

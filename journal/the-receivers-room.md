@@ -25,6 +25,8 @@ One setting, `window_bytes`, is a sixteenth of the memory. Finished epochs are m
 are reduced to what later epochs can ask of them, and beyond that they are spilled. Work and returns that have been spilled stay so, and are read an
 event or a MiB at a time. Epochs that are yet to run can only be estimated, by their keys, and wait. [The engine's README](../crates/engine/README.md) has each bound.
 
+The mesh read one whole message from each peer before it looked for room. Messages of over 1 MiB now share a room while they are read.
+
 The simulator gives replicas of one shard different rooms, down to none, so their comparison of payloads checks that no form shows.
 
 ## Numbers
@@ -50,6 +52,6 @@ The largest node's peak in MiB, in single runs on four cores of a busy VM. The n
 
 ## What is not bounded
 
-- The mesh reads one whole message from each peer before it waits for room. So a node can hold one payload for each peer, which is about 64 MiB for each
-  chunk with an event at the limit.
+- One payload is received whole. A lane's early return has up to 64 MiB for each of its chunks, so a batch of over 8,000 events can be too large if
+  each 2,000 of them have one event at the limit, and all write to one shard.
 - One epoch's keys are in memory whole, at about 300 bytes each on a lone node.

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use ledgerline_protocol::Message;
 use ledgerline_release::Format;
 use ledgerline_release::rehearsal::Medium;
-use ledgerline_security::frames::{self, Frames};
+use ledgerline_security::frames::{self, Frames, Header};
 use tokio::io::AsyncRead;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,13 +22,14 @@ pub(super) fn encode(message: &Message, format: Format, frames: &mut Frames) -> 
     })
 }
 
-/// Reads the next message and its size, or `None` for a heartbeat. Every read feeds `pulse`.
+/// Reads the message after a header, with its size, or `None` for a heartbeat. Every read feeds `pulse`.
 pub(super) async fn read(
     socket: &mut (impl AsyncRead + Unpin),
+    header: Header,
     format: Format,
     pulse: &Pulse,
 ) -> anyhow::Result<Option<(Message, usize)>> {
-    let (bytes, head_bytes) = frames::read(socket, usize::MAX, || pulse.heard()).await?;
+    let (bytes, head_bytes) = frames::read_message(socket, header, || pulse.heard()).await?;
     if bytes.is_empty() {
         return Ok(None);
     }

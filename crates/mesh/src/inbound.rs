@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_engine::Input;
 use ledgerline_protocol::Message;
+use ledgerline_security::frames;
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers};
 use ledgerline_support::wire;
@@ -215,7 +216,9 @@ async fn read(
     let hand_over = |input, bytes| shared.intake.hand_over(input, bytes, || pulse.heard());
     hand_over(Input::Connected(peer), 0).await;
     loop {
-        match frame::read(&mut socket, format, pulse).await? {
+        let header = frames::read_header(&mut socket, usize::MAX, || pulse.heard()).await?;
+        let _room = shared.intake.reserve(header.length, || pulse.heard()).await;
+        match frame::read(&mut socket, header, format, pulse).await? {
             Some((Message::Bulletin(bulletin), _)) => shared.bulletins.receive(peer, bulletin),
             Some((Message::Record(lane, record), _)) => {
                 _ = shared.bulletins.siblings_records.send((lane, record));

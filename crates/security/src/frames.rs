@@ -101,6 +101,24 @@ pub async fn read(
     most_bytes: usize,
     heard: impl Fn(),
 ) -> io::Result<(Bytes, usize)> {
+    let header = read_header(socket, most_bytes, &heard).await?;
+    read_message(socket, header, heard).await
+}
+
+/// What a frame says of its message.
+pub struct Header {
+    /// The message's size.
+    pub length: usize,
+    head_length: usize,
+    head_checksum: u32,
+}
+
+/// The first half of [`read`], for a reader that must find room before the second.
+pub async fn read_header(
+    socket: &mut (impl AsyncRead + Unpin),
+    most_bytes: usize,
+    heard: impl Fn(),
+) -> io::Result<Header> {
     let mut words = [[0; 4]; 4];
     socket.read_exact(words.as_flattened_mut()).await?;
     heard();
@@ -112,6 +130,15 @@ pub async fn read(
     if length > most_bytes.min(MAX_MESSAGE_BYTES) || head_length > length {
         return Err(invalid(format!("a message of {length} bytes is too large")));
     }
+    Ok(Header { length, head_length, head_checksum })
+}
+
+/// The second half of [`read`].
+pub async fn read_message(
+    socket: &mut (impl AsyncRead + Unpin),
+    Header { length, head_length, head_checksum }: Header,
+    heard: impl Fn(),
+) -> io::Result<(Bytes, usize)> {
     // Each message gets its own allocation, so that one that is held does not keep others alive.
     let mut bytes = Vec::with_capacity(length.min(TRUSTED_BYTES));
     let mut rest = socket.take(length as u64);

@@ -87,7 +87,8 @@ impl Budget {
     /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
     /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
-    /// The earliest timers get a sixteenth.
+    /// The earliest timers get a sixteenth. The hub and an owner take all lanes at once, so their room
+    /// does not go by this node's lanes.
     pub(super) fn fit(self, wanted: Settings, extra_epochs: u64) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);
@@ -107,6 +108,7 @@ impl Budget {
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
             batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
             ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
+            window_bytes: wanted.window_bytes.min(self.memory_bytes / 16),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
             lane_buffer_bytes: self.memory_bytes / 16 / self.lanes,
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),

@@ -152,6 +152,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [one-heir](one-heir.md): only a ledger's first backup takes over unaided, and what no lease or token can detect.
+- [cold-starts](cold-starts.md): why a ledger that was down for a minute waits for its backup.
 - [where-a-successor-begins](where-a-successor-begins.md): it skips only what Kafka was seen to hold, and why the marks will not do.
 - [every-moment](every-moment.md): restoring the moments after a hotfix or accepted changes, and before an added index.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.

@@ -464,3 +464,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One busy partition left a gap in a backup](busy-lane-leaves-a-gap.md)
 - [A restore ran other SQL than the file that it named](restore-runs-another-sql-file.md)
 - [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)
+- [A region that returned after a failover answered beside its heir](returning-region-answers.md)

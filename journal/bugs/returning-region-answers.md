@@ -1,21 +1,13 @@
-# A region that returned after a failover answered again
+# A region that returned after a failover answered beside its heir
 
-**Who found it.** The check of backups and schemas, by a model. Its script is `returning_region_spends_the_same_money`.
+**Found by** a review of the losses that this journal calls impossible.
 
-**How it showed.** Without a lease, the old nodes were started after a failover, and paid out money that the new ledger had spent.
+**How it showed.** A ledger was killed, and its backup fenced and unmounted. Started again, it applied a transfer. And `--old-ledger-stopped` skipped the wait for a lease, so a runbook that always passed it made the lease useless.
 
-**The cause.** Only a follower looked for the fence.
+**The cause.** A starting node took 5 s of silence for "no fence". The proof that only a lease helps is about nodes that keep running.
 
-**The fix.** The follower's report says how the backup is reached. A node looks there before it starts its first replica, and every 3 s, and halts the ledger if it finds a fence of its own ledger. `backup fence` takes 5.5 s, so a running node that reaches the backup has usually stopped by its end. (`runtime/src/backup/fence_watch.rs`)
+**The fix.** [A cold start waits](../cold-starts.md) until the backup was seen. A fence always waits out a lease.
 
-**What it costs.** One read of the backup's store for each node every 3 s. A backup whose store is silent delays a node's start by 5 s. Nothing is added to an event's path.
+**What it costs.** One command, if a whole ledger starts after more than a minute while its backup is out of reach. With a backup and no lease, each node makes one more small read every 3 s, and the ledger and its follower one write each.
 
-**What is left.** A node that cannot read the backup runs. No fix is possible there without a lease: such a node sees exactly the same whether the other region is down or has taken over. So it must either answer in both cases or stall in both, and the lease is the choice to stall.
-
-**The test.** Those of `tools/cli/tests/backup/returns.rs`, and the last act of `simulate-cluster --backup`.
-
-That act's first runs failed under a lease, in 4 of 33 seeds. The lease read its clock through rustix, which bypasses the C library, so it ran on the real machine's time and never lapsed. It now asks the C library. Real ledgers were not affected.
-
-**The first fix overlooked a fence** if the ledger had a lease from another backup, or `backup.json` was damaged, as an
-independent test of it, by a model, found (`returning_region_overlooks_the_fence`). Both are mended, and tested by
-`neither_another_backups_lease_nor_a_damaged_root_hides_a_fence`. A lost `fence-begun.json` [hid it too](a-lost-file-hides-the-fence.md).
+**Test.** `a_ledger_that_returns_after_a_failover_answers_nothing_while_it_cannot_see_its_backup` and `the_word_that_the_old_ledger_is_stopped_does_not_shorten_its_lease`. Two more in `returns.rs` show that healthy ledgers start.

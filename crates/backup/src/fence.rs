@@ -17,7 +17,7 @@ use crate::chunk::Cursor;
 use crate::dating::TOLERATED_MS;
 use crate::points::PointName;
 use crate::stretches::{REACHES, Reach, reach_path};
-use crate::{Backup, Damage, ROOT, Root, millis, now_ms, of_backup};
+use crate::{Backup, Damage, ROOT, Report, Root, millis, now_ms, of_backup};
 
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
@@ -93,6 +93,17 @@ pub async fn shows_fence(files: &Files, ledger: u64) -> Result<bool> {
         },
     };
     Ok(has_fence && Root::find(files).await?.is_some_and(|root| root.ledger == ledger))
+}
+
+/// Whether these files are the very backup of that report, and nobody has begun to fence it.
+pub async fn shows_no_fence(files: &Files, ledger: u64, report: &Report) -> Result<bool> {
+    let is_reported = |root: Root| {
+        root.ledger == ledger && report.token.is_none_or(|token| root.token == Some(token))
+    };
+    // Both answers must come from the backup, so the root is also looked for in the listing.
+    let listed = files.list_top().await?;
+    let has_root = listed.iter().any(|path| path == ROOT);
+    Ok(has_root && !lists_fence(&listed) && Root::find(files).await?.is_some_and(is_reported))
 }
 
 /// Either document is enough, as the other may be lost.

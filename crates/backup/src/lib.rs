@@ -66,7 +66,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{LoggedBatch, LoggedEpoch};
-pub use self::fence::{Fence, Replaced, shows_fence};
+pub use self::fence::{Fence, Replaced, shows_fence, shows_no_fence};
 pub use self::follow::{Follower, Keep, Settings, Totals};
 pub use self::heir::Heir;
 pub use self::log::LogReader;

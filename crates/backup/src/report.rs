@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Backup;
 
 const REPORTS: &str = "backups/reports";
+const SIGHTINGS: &str = "backups/sightings";
 
 /// How far one backup reached when its follower last said so.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +78,11 @@ impl Backup {
     }
 }
 
+/// Where the follower of this report notes its [sightings](Report::sighting).
+pub(crate) fn sighting_path(report_path: &str) -> String {
+    report_path.replacen(REPORTS, SIGHTINGS, 1)
+}
+
 fn cloud_of(url: &str) -> Option<&str> {
     url.split_once("://").map(|(cloud, _)| cloud)
 }
@@ -122,6 +128,11 @@ impl Report {
             Ok(CheckpointStore::open(&location)?.files())
         };
         spawn_blocking(open).await?
+    }
+
+    /// A number that changes every few seconds while its follower sees the backup without a fence.
+    pub async fn sighting(&self, store: &CheckpointStore) -> Option<u64> {
+        store.files().once().find(&sighting_path(&self.path)).await.ok().flatten()
     }
 
     /// All that a ledger has just now.

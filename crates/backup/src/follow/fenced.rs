@@ -1,10 +1,17 @@
 //! A follower's side of the [fence](crate::Fence).
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use tokio::time::{Instant, sleep_until, timeout};
+use ledgerline_checkpoints::Files;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Follower, NOTE_EVERY};
 use crate::fence::{Absent, CLEARANCE};
+use crate::report::sighting_path;
+
+const SIGHTING_EVERY: Duration = Duration::from_secs(3);
 
 impl Follower {
     /// Comes before each change to the backup. In a fenced one it never returns.
@@ -18,6 +25,25 @@ impl Follower {
         let is_copy = self.store.read(|store| self.backup.lacks_last_renewal(store)).await?;
         ensure!(!is_copy, Absent(self.backup.url().into()));
         Ok(())
+    }
+
+    /// Tells nodes that wait at a cold start, and cannot read the backup themselves, that it has no fence.
+    /// The reports will not do, as they stand still while the order log waits for those nodes.
+    pub(super) async fn note_sightings(&self) -> Infallible {
+        let [report, _] = self.backup.report_paths();
+        loop {
+            sleep(SIGHTING_EVERY).await;
+            let noted = async {
+                self.check_is_no_copy().await?;
+                self.clearance().await;
+                let files = self.store.for_writing().await?.once();
+                let sighting = Files::encode(&rand::random::<u64>());
+                anyhow::Ok(files.put(&sighting_path(&report), sighting).await?)
+            };
+            if let Err(error) = noted.await {
+                tracing::debug!("cannot note that the backup has no fence: {error:#}");
+            }
+        }
     }
 
     pub(super) async fn halt_the_ledger(&self) -> Result<()> {

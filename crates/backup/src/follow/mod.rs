@@ -171,6 +171,7 @@ impl Follower {
             tokio::select! {
                 ended = self.work(&stopping) => ended,
                 other = self.store.until_replaced() => Err(other.into()),
+                never = self.note_sightings() => match never {},
                 () = self.until_fenced() => self.halt_the_ledger().await,
             }
         });

@@ -10,7 +10,9 @@ use ledgerline_backup::{Backup, Findings, Keep, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::{Build, Epoch};
-use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
+use ledgerline_runtime::backup::{
+    Positions, Restore, confirm_unfenced, end_lease, follow, grant_lease,
+};
 
 use super::failover::{self, Consent};
 use crate::{Application, shutdown_signal};
@@ -70,6 +72,13 @@ pub enum BackupCommand {
         named: Named,
         #[command(flatten)]
         consent: Consent,
+    },
+    /// Lets nodes start without having seen their backup, on your word that nobody has failed over to it.
+    /// It counts for nodes that wait, or start within a minute.
+    ConfirmUnfenced {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Releases a ledger from the lease of `backup follow --lease`. That backup can never have one again.
     EndLease {
@@ -175,6 +184,14 @@ impl BackupCommand {
             }
             Self::Fence { named, consent } => {
                 failover::fence(&application, named.open().await?, consent).await
+            }
+            Self::ConfirmUnfenced { config } => {
+                let store = CheckpointStore::open(&CheckpointsConfig::load(&config)?)?;
+                store.identity_in(0).await?;
+                store.check_no_halt_marker().await?;
+                confirm_unfenced(&store).await?;
+                println!("The nodes may start without having seen the backup.");
+                Ok(())
             }
             Self::EndLease { config, from, backup_lost: _ } => {
                 let own = CheckpointsConfig::load(&config)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ledgerline_api::erased::EventPayload;
-use ledgerline_backup::{Backup, LostEvent, Moment, shown};
+use ledgerline_backup::{Backup, Damage, LostEvent, Moment, shown};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::backup::{Restore, open_whole_log};
@@ -31,7 +31,7 @@ pub struct Consent {
     #[arg(long)]
     accept_data_loss: bool,
     /// Confirms that every node of that ledger is stopped, and will stay so. Without it, the backup
-    /// must have a lease, which this command then waits out.
+    /// must have a lease. This command waits out a lease either way.
     #[arg(long)]
     old_ledger_stopped: bool,
     /// Confirms that no ledger has taken over from another backup of the same ledger, or ever will. Only
@@ -55,16 +55,23 @@ pub(super) async fn fence(
              was fenced. To lose none, end that ledger with `snapshot export --final` while `backup \
              follow` runs. If it is out of reach, pass --accept-data-loss. See docs/how-to/failover.md"
         );
-        let mut lease = Duration::ZERO;
-        if !has_ended && !consent.old_ledger_stopped {
-            lease = backup.lease().await?.context(
-                "the old ledger has no lease, so it goes on answering if it is only cut off. Nothing \
-                 was fenced. See to it that its nodes are stopped and stay so, and pass \
-                 --old-ledger-stopped",
-            )?;
+        let lease = match backup.lease().await {
+            _ if has_ended => None,
+            Err(error) if error.is::<Damage>() && consent.old_ledger_stopped => {
+                tracing::warn!("no lease is waited out, as its length is unknown: {error}");
+                None
+            }
+            lease => lease?,
+        };
+        ensure!(
+            has_ended || lease.is_some() || consent.old_ledger_stopped,
+            "the old ledger has no lease, so it goes on answering if it is only cut off. Nothing was \
+             fenced. See to it that its nodes are stopped and stay so, and pass --old-ledger-stopped"
+        );
+        if let Some(lease) = lease {
             eprintln!("Waiting out the old ledger's lease of {} s.", lease.as_secs());
         }
-        backup.raise_fence(lease).await?;
+        backup.raise_fence(lease.unwrap_or_default()).await?;
     }
     if consent.no_other_takeover {
         backup.note_no_other_takeover().await?;

@@ -2,6 +2,7 @@
 
 pub(crate) mod archiver;
 mod beginning;
+mod cold_start;
 mod copying;
 mod fence_watch;
 mod lease;
@@ -26,6 +27,7 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
 use tokio::time::{sleep, timeout};
 
+pub use self::cold_start::confirm_unfenced;
 pub(crate) use self::fence_watch::FenceWatch;
 pub use self::lease::{LeaseRequest, end_lease, grant_lease};
 pub use self::log::BackedUp;

@@ -2,6 +2,7 @@
 //!
 //! A new follower prompts the nodes. So those of a ledger without a backup hardly ever look.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::ToSchema;
 
+use super::cold_start::waiting_for;
 use super::lease::{Lease, RENEW_EVERY};
 use crate::status::Status;
 
@@ -42,6 +44,8 @@ pub(crate) struct Backups {
     seen: Mutex<Option<Vec<Seen>>>,
     prompt: Notify,
     pub lease: Lease,
+    /// The URLs of those that hold up a cold start, by the paths of their reports.
+    pub unseen: Mutex<BTreeMap<String, String>>,
 }
 
 struct Seen {
@@ -149,6 +153,7 @@ impl Backups {
 
     pub fn describe(&self, status: &mut Status) {
         self.lease.describe(status);
+        status.problems.extend(self.unseen.lock().values().map(|url| waiting_for(url)));
         for seen in self.seen.lock().iter().flatten() {
             let Seen { report: Report { url, epoch, problem, .. }, object, .. } = seen;
             let lag_ms = seen.lag_ms();

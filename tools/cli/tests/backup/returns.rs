@@ -1,12 +1,17 @@
 //! A ledger without a lease that runs on after a failover, or returns.
 
 use std::fs;
+use std::time::UNIX_EPOCH;
+
+use ledgerline_checkpoints::Files;
 
 use crate::followers::known_follower;
-use crate::site::{FENCE, Site, assert_holds, eventually};
+use crate::site::{FENCE, Process, Site, assert_holds, eventually};
 use crate::traffic::Traffic;
 
 const REPLACED: &str = "another ledger has taken its place";
+const READY: &str = "Every node is ready";
+const RUNNING: &str = "old/checkpoints/backups/running.json";
 
 #[test]
 fn a_ledger_that_returns_after_a_failover_does_not_start_unless_it_gives_up_that_backup() {
@@ -41,6 +46,96 @@ fn a_ledger_runs_while_its_backup_is_out_of_reach_and_stops_once_it_sees_a_fence
     site.rename("unmounted", "backup");
     assert!(!eventually("it exits", || ledger.0.try_wait().unwrap()).success());
     assert_holds(&site.read("old.log"), REPLACED);
+}
+
+/// A stopped ledger whose backup is unmounted, and which last ran two minutes ago.
+fn cold_site(fences: bool) -> (Site, Traffic) {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let running =
+        (site.serve("old", "--from tables"), known_follower(&site, &traffic, "--to backup"));
+    eventually("it notes that it runs", || site.path(RUNNING).exists().then_some(()));
+    drop(running);
+    if fences {
+        site.succeeds(FENCE);
+    }
+    site.rename("backup", "unmounted");
+    age_the_last_run(&site);
+    (site, traffic)
+}
+
+fn age_the_last_run(site: &Site) {
+    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 120_000;
+    fs::write(site.path(RUNNING), Files::encode(&time_ms)).unwrap();
+}
+
+fn start_and_see_it_wait(site: &Site) -> Process {
+    _ = fs::remove_file(site.path("old.log"));
+    let ledger = site.start("old", &Site::serve_words("old", ""));
+    eventually("it says why it waits", || {
+        assert!(!site.status("old").contains(READY), "it answers");
+        site.read("old.log").find("backup confirm-unfenced")
+    });
+    ledger
+}
+
+#[test]
+fn a_ledger_that_returns_after_a_failover_answers_nothing_while_it_cannot_see_its_backup() {
+    let (site, _) = cold_site(true);
+    // An empty mount point shows no fence either.
+    fs::create_dir(site.path("backup")).unwrap();
+    let mut ledger = start_and_see_it_wait(&site);
+    site.rename("unmounted", "backup");
+    assert!(!eventually("it exits", || ledger.0.try_wait().unwrap()).success());
+    assert_holds(&site.read("old.log"), REPLACED);
+}
+
+#[test]
+fn a_cold_start_goes_on_once_the_node_or_a_follower_sees_the_backup_or_an_operator_says_so() {
+    let (site, traffic) = cold_site(false);
+    let answers = |ledger: Process| {
+        eventually("it is ready", || site.status("old").find(READY));
+        traffic.send(&site.url("old"), 1);
+        drop(ledger);
+    };
+    let ledger = start_and_see_it_wait(&site);
+    site.succeeds("backup confirm-unfenced --config old/ledgerline.toml");
+    answers(ledger);
+
+    age_the_last_run(&site);
+    site.rename("unmounted", "backup");
+    answers(site.serve("old", ""));
+
+    // The follower reaches the backup by another path than the one that the node knows.
+    site.rename("backup", "unmounted");
+    age_the_last_run(&site);
+    let ledger = start_and_see_it_wait(&site);
+    let _follower = site.start_follower("old", "--to unmounted");
+    answers(ledger);
+}
+
+#[test]
+fn an_ordinary_restart_needs_no_sight_of_the_backup() {
+    let (site, traffic) = cold_site(false);
+    site.rename("unmounted", "backup");
+    let (aged, ledger) = (site.read(RUNNING), site.serve("old", ""));
+    site.rename("backup", "unmounted");
+    eventually("it notes that it runs", || (site.read(RUNNING) != aged).then_some(()));
+    drop(ledger);
+    let _ledger = site.serve("old", "");
+    traffic.send(&site.url("old"), 1);
+}
+
+#[test]
+fn the_word_that_the_old_ledger_is_stopped_does_not_shorten_its_lease() {
+    let site = Site::new();
+    let ledger = site.serve("old", "--from tables");
+    let follower = site.start_follower("old", "--to backup --lease 10s");
+    site.await_epoch("backup", 0);
+    eventually("the lease counts", || {
+        site.run("backup list --from backup").ok()?.find("a lease of")
+    });
+    drop((follower, ledger));
+    assert_holds(&site.succeeds(FENCE), "Waiting out the old ledger's lease of 10 s");
 }
 
 #[test]

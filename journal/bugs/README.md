@@ -465,3 +465,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A restore ran other SQL than the file that it named](restore-runs-another-sql-file.md)
 - [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)
 - [A region that returned after a failover answered beside its heir](returning-region-answers.md)
+- [A reader with another history's offset skipped records](foreign-offsets-skip-records.md)

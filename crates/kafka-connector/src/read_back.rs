@@ -68,7 +68,9 @@ impl KafkaLog {
         let final_offset = self.publishing.final_offset(wanted.partition);
         async move {
             let (topic, name, is_ours) = known.context("the ledger is changing its outputs")?;
-            if wanted.history.is_some_and(|known| known.topic != name.topic) {
+            // Each topic counts from 0, so an offset alone may be one of this topic's predecessor.
+            let is_in_doubt = name.is_of_later_topic() && wanted.offset > Some(0);
+            if wanted.history.map_or(is_in_doubt, |known| known.topic != name.topic) {
                 return Ok(OutputPage::OtherTopic);
             }
             let reading = Reading { client, topic, signer, name, unfinished };
@@ -85,10 +87,6 @@ impl KafkaLog {
             let start = offset(OffsetOf::Start).await?;
             if from < start {
                 return reading.page_after_deletion(start, wanted).await;
-            }
-            // A reader that waited for a new topic to reach its old offset would skip records.
-            if wanted.history.is_none() && name.is_of_later_topic() {
-                return Ok(OutputPage::OtherTopic);
             }
             ensure!(
                 !is_ours || final_offset.await.is_some_and(|last| last < from),

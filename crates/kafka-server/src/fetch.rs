@@ -3,6 +3,7 @@
 //! On "out of range" a stock consumer jumps to the end. So that is said only of an offset that
 //! retention has dropped, or that the whole ledger confirms it has never reached. An offset that a
 //! loss took back is in the gap before the current history, and waits for that history's first record.
+//! One that only another restore can have given out gets an error that resets nothing.
 //!
 //! Every reader gets its own copy of the records. So a fetch that finds no room for them drops them
 //! before it waits, and reads them again. As room gets short, responses get smaller.
@@ -19,7 +20,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{BrokerId, FetchRequest, FetchResponse, TopicName};
 use ledgerline_kafka::number_batch;
-use ledgerline_protocol::topics::{Extent, PartitionId, TopicBatch};
+use ledgerline_protocol::topics::{Extent, LEAST_LEAP, PartitionId, TopicBatch};
 use uuid::Uuid;
 
 use crate::connection::Asker;
@@ -38,6 +39,8 @@ const READS_AT_ONCE: usize = 8;
 const READ_PATIENCE: Duration = Duration::from_secs(8);
 /// How long the ledger may take to say where a partition ends.
 const END_PATIENCE: Duration = Duration::from_secs(1);
+/// Stock consumers hand this error to their programs, and stay where they are.
+const FOREIGN_OFFSET: ResponseError = ResponseError::PolicyViolation;
 
 /// One partition of a request.
 struct Wanted {
@@ -133,6 +136,7 @@ fn bytes_of(limit: i32) -> usize {
 fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
     let (ledger, mut seen) = (&asker.broker.ledger, BTreeSet::new());
     let cluster = ledger.cluster();
+    let histories = ledger.histories();
     let mut target = |topic: &FetchTopic, ask: &FetchPartition| {
         let name = match asker.version {
             FIRST_VERSION_WITH_IDS.. => &asker.grant.topic_by_id(&cluster, topic.topic_id)?.name,
@@ -142,7 +146,11 @@ fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
         seen.insert(partition).then_some(()).ok_or(ResponseError::InvalidRequest)?;
         check_leader_epoch(&cluster, ask.current_leader_epoch)?;
         let extent = ledger.extent(partition).ok_or(ResponseError::NotLeaderOrFollower)?;
-        let offset = u64::try_from(ask.fetch_offset).ok().filter(|&it| it >= extent.start);
+        let offset = u64::try_from(ask.fetch_offset).ok();
+        if offset.is_some_and(|offset| histories.is_of_another_restore(offset, extent.end)) {
+            return Err(FOREIGN_OFFSET);
+        }
+        let offset = offset.filter(|&offset| offset >= extent.start);
         let offset = offset.ok_or(ResponseError::OffsetOutOfRange)?;
         let nearer = nearer_replica(&cluster, topic, partition, &request.rack_id);
         Ok(Target { partition, offset, extent, nearer })
@@ -221,7 +229,9 @@ impl Wanted {
             && let Some(Ok(end)) = broker.clock.before(deadline, broker.ledger.end(partition)).await
             && offset > end
         {
-            self.target = Err(ResponseError::OffsetOutOfRange);
+            let has_leapt = offset - end > LEAST_LEAP / 2;
+            self.target =
+                Err(if has_leapt { FOREIGN_OFFSET } else { ResponseError::OffsetOutOfRange });
         }
         self
     }

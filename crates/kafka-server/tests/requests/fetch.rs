@@ -220,6 +220,23 @@ fn a_consumer_at_a_lost_offset_is_not_out_of_range_and_gets_the_new_historys_fir
 }
 
 #[test]
+fn a_consumer_from_another_restore_gets_an_error_that_neither_serves_nor_moves_it() {
+    let rig = Rig::new();
+    fill(&rig, 0, 3);
+    let shift = 4 * LEAST_LEAP;
+    rig.ledger.state.lock().reruns = vec![Rerun { name: 1, after: Epoch(1), shift }];
+    fill(&rig, 0, 2);
+    let read = |offset: u64| {
+        let request = fetch(RESULTS, 0, offset.cast_signed()).with_max_wait_ms(0);
+        offsets_in(&only(rig.connect(0).ask(12, &request)))
+    };
+    for other_shift in [shift - LEAST_LEAP, shift + LEAST_LEAP] {
+        assert_eq!(read(other_shift + 3), Err(kafka_protocol::ResponseError::PolicyViolation));
+    }
+    assert_eq!(read(1_000_000_000).map(|offsets| offsets.len()), Ok(2));
+}
+
+#[test]
 fn a_slow_ledger_keeps_a_moving_consumer_waiting_only_if_its_history_has_ended() {
     let rig = Rig::new();
     fill(&rig, 0, 9);

@@ -139,6 +139,7 @@ fn outlast_replaced_topics(site: &Site) {
     assert_eq!(notices(site, &place).0, 409);
     assert_eq!(notices(site, "offset=1000").0, 409);
     read(site, "notices", PARTITION, |all| all.last().is_some_and(|last| last["value"] == 219));
+    assert_eq!(notices(site, "offset=2").0, 409, "the new topic has other records there");
     await_equal_copy(site);
 }
 

@@ -271,13 +271,15 @@ fn read(
     has_enough: impl Fn(&[Value]) -> bool,
 ) -> Vec<Value> {
     let (mut records, mut offset) = (Vec::new(), json!(0));
+    let mut history = String::new();
     eventually(&format!("{topic} has its records"), || {
         loop {
             let path = format!(
-                "/v1/outputs/{topic}/partitions/{partition}/records?limit=150&offset={offset}"
+                "/v1/outputs/{topic}/partitions/{partition}/records?limit=150&offset={offset}{history}"
             );
             let (status, page) = site.get(&path);
             assert_eq!(status, 200, "{page}");
+            history = format!("&history={}", page["history"].as_str().unwrap());
             records.extend(page["records"].as_array().unwrap().iter().cloned());
             if std::mem::replace(&mut offset, page["next_offset"].clone()) == offset {
                 return has_enough(&records).then_some(());

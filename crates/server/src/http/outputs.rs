@@ -188,8 +188,9 @@ pub(super) async fn read_records(
         }
         OutputPage::OtherTopic => {
             return Err(Kind::Diverged.because(
-                "that offset is not one of this topic, which has replaced another or is another \
-                 ledger's. Read without an `offset`, and skip the records that you have had",
+                "that offset is not known as one of this topic, which has replaced another or is \
+                 another ledger's. Read without an `offset`, skip the records that you have had, and \
+                 send each page's `history` with its `next_offset`",
             ));
         }
         OutputPage::Moved => {

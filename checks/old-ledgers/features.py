@@ -164,6 +164,8 @@ def make(ledger: Ledger, ending: str, site: Path) -> None:
 
 def check_rows(ledger: Ledger, seen: Json) -> None:
     assert [get(ledger, path) for path in ROWS] == seen["rows"]
+    if get(ledger, "tables/cards/rows/2")["held"] != "0.00":
+        ledger.run("clocks", "confirm", "--config", ledger.config)  # The ledger was down since its archive was made.
     wait_until("the brief hold has expired", lambda: get(ledger, "tables/cards/rows/2")["held"] == "0.00")
 
 

@@ -466,3 +466,4 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)
 - [A region that returned after a failover answered beside its heir](returning-region-answers.md)
 - [A reader with another history's offset skipped records](foreign-offsets-skip-records.md)
+- [Timers fired early after a reboot or a restore with a fast clock](timers-fire-early-after-a-reboot.md)

@@ -84,6 +84,8 @@ unsafe fn of_thread(number: c_long, [a, b, c, d, ..]: Arguments) -> Option<Outco
                 let (tv_sec, tv_nsec) = (now.as_secs() as i64, now.subsec_nanos().into());
                 *(b as *mut timespec) = timespec { tv_sec, tv_nsec };
             }
+            // Every machine says that its clock is synchronised, whatever the real one is.
+            SYS_adjtimex => (*(a as *mut timex)).maxerror = 0,
             SYS_gettimeofday => {
                 let now = read_clock(CLOCK_REALTIME);
                 let (tv_sec, tv_usec) = (now.as_secs() as i64, now.subsec_micros().into());

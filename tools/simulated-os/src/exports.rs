@@ -62,6 +62,7 @@ wrappers! {
     ioctl(3) => SYS_ioctl,
     listen(2) => SYS_listen,
     nanosleep(2) => SYS_nanosleep,
+    ntp_adjtime(1) => SYS_adjtimex,
     open(3) => SYS_open,
     open64(3) => SYS_open,
     pwrite(4) => SYS_pwrite64,

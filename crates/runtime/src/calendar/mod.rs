@@ -4,6 +4,7 @@
 //! replica and the operator what it finds. [`boot_time`] carries it over a restart.
 
 mod boot_time;
+mod kernel;
 mod reckoning;
 mod witnesses;
 
@@ -74,10 +75,13 @@ impl Calendar {
             alert("time_held_back", message);
         }
         if let Some(count) = self.count(since_boot()).filter(|count| !count.unconfirmed.is_zero()) {
+            let outage = match count.unconfirmed.as_secs() {
+                seconds @ 172_800.. => format!("{} days", seconds / 86_400),
+                seconds => format!("{} minutes", seconds / 60),
+            };
             let message = format!(
-                "by the ledger's clocks, {node} was down for {} days, so it holds timers back by \
-                 that long; check the clocks, and then run `clocks confirm`",
-                count.unconfirmed.as_secs() / 86_400
+                "by the ledger's clocks, {node} was down for {outage}, so it holds timers back by \
+                 that long; check the clocks, and then run `clocks confirm`"
             );
             alert("timers_held", message);
         }
@@ -118,6 +122,7 @@ impl Duty {
 pub(crate) struct Timekeeper {
     calendar: Arc<Calendar>,
     duty: Duty,
+    has_timers: bool,
     bulletins: Bulletins,
     witnesses: Witnesses,
     /// Whether it waits for other nodes, and so not for the clocks.
@@ -129,22 +134,34 @@ pub(crate) struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// `nodes` are all of the ledger's.
+    /// `nodes` are all of the ledger's. If it has timers, they may have fired up to `timers_date`.
     pub fn new(
         calendar: Arc<Calendar>,
-        duty: Duty,
+        (duty, timers_date): (Duty, Option<CalendarTime>),
         (folder, store): (&Path, &CheckpointStore),
         (bulletins, nodes): (Bulletins, impl Iterator<Item = NodeId>),
     ) -> Timekeeper {
         calendar.is_awaited.store(false, Relaxed);
         let _noting = (duty != Duty::None).then(|| {
-            let resume = || boot_time::read(folder, store).unwrap_or_default();
+            let date = timers_date.filter(|date| !date.is_unknown());
+            let dated = date.map(|date| Reckoning::after_date(Duration::from_millis(date.0)));
+            let resume = || boot_time::read(folder, store).or(dated).unwrap_or_default();
             calendar.reckoning.lock().get_or_insert_with(resume);
             AbortOnDropHandle::new(tokio::spawn(boot_time::keep(calendar.clone(), folder.into())))
         });
         let witnesses = Witnesses::new(bulletins.own, nodes);
         let (awaits_nodes, told, looked_at) = Default::default();
-        Timekeeper { calendar, duty, bulletins, witnesses, awaits_nodes, told, looked_at, _noting }
+        Timekeeper {
+            calendar,
+            duty,
+            has_timers: timers_date.is_some(),
+            bulletins,
+            witnesses,
+            awaits_nodes,
+            told,
+            looked_at,
+            _noting,
+        }
     }
 
     /// The input that the replica needs, if the calendar has moved. Its latest time is no earlier than
@@ -174,6 +191,9 @@ impl Timekeeper {
         let patience = self.witnesses.patience(reckoning.basis(), uptime);
         self.awaits_nodes = patience == FOR_EVER;
         reckoning.look(uptime, &clocks, &peers, patience);
+        reckoning.excuse_outage(uptime, |counted| {
+            !self.has_timers || kernel::synchronised_time().is_some_and(|own| own.is_near(counted))
+        });
         let after = reckoning.count(uptime);
         let is_as_before = before.zip(after).is_some_and(|(before, after)| {
             before.surely_come().abs_diff(after.surely_come()) < ALARM_POLL
@@ -255,6 +275,7 @@ mod tests {
         let mut timekeeper = Timekeeper {
             calendar: Arc::new(calendar),
             duty: Duty::Dates,
+            has_timers: true,
             bulletins: Bulletins::new(node(0)),
             witnesses: Witnesses::new(node(0), (0..replicas).map(node)),
             awaits_nodes: false,

@@ -173,7 +173,7 @@ impl Node {
             ),
             timekeeper: Timekeeper::new(
                 self.gateway.calendar.clone(),
-                duty,
+                (duty, application.has_timers().then(|| checkpoint.calendar())),
                 (&self.own.dir, checkpoint_store),
                 (bulletins.clone(), identity.layout.all_nodes()),
             ),

@@ -132,6 +132,26 @@ fn after_a_reboot_a_long_gap_holds_only_timers_until_an_operator_confirms_it() {
     eventually("the hold has expired", || (!node.holds(0)).then_some(()));
 }
 
+#[test]
+fn a_node_that_has_no_note_of_the_time_goes_by_its_checkpoint_and_fires_no_timer_early() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let serve =
+        |from: &str| site.start(&format!("serve --dir ledger {from} --listen {address}"), "clock");
+    let first = serve("--from tables");
+    site.node(&address).authorise(0, HOUR_S);
+    site.succeeds("snapshot export --config ledger/ledgerline.toml --out export");
+    let note = eventually("it has noted the time", || site.note_of_time("ledger"));
+    drop(first);
+
+    fs::remove_file(note).unwrap();
+    site.set_ahead("clock", 30 * DAY);
+    let _second = serve("");
+    let node = site.node(&address);
+    node.expect_alert("timers_held", true);
+    assert!(node.holds(0));
+}
+
 /// The machine has a log server and the only node.
 #[test]
 fn one_machines_wrong_clock_fires_no_timer_early_even_with_a_log_server_down() {

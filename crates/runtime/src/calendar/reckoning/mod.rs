@@ -14,7 +14,9 @@ const TOLERATED: Duration = Duration::from_secs(5);
 const DRIFT_DIVISOR: u32 = 1000;
 /// A node looks at the time more often than this, so a longer step of its uptime may be a leap.
 pub(super) const LONGEST_STEP: Duration = Duration::from_secs(2);
-/// No count spans a reboot. A gap of up to a long weekend is believed, and a longer one holds timers.
+/// No count spans a reboot or a restore. A gap of up to this long is believed, and a longer one holds timers.
+const BRIEF_OUTAGE: Duration = Duration::from_secs(300);
+/// A synchronised clock [excuses](Reckoning::excuse_outage) a gap of up to a long weekend.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(4 * 24 * 3600);
 
 /// The calendar time lies between these two. They differ by about a round trip to the clock.
@@ -29,7 +31,7 @@ impl TimeBounds {
         self.earliest.saturating_sub(other.latest).max(other.earliest.saturating_sub(self.latest))
     }
 
-    fn is_near(self, other: TimeBounds) -> bool {
+    pub fn is_near(self, other: TimeBounds) -> bool {
         self.distance_to(other) <= TOLERATED
     }
 
@@ -70,6 +72,8 @@ impl Count {
 enum Knowledge {
     #[default]
     Nothing,
+    /// The date of the ledger's checkpoint. It may have been wrong, so it can only hold timers.
+    Dated(Duration),
     /// The last count before the machine booted.
     BeforeBoot(Count),
     /// The count as of this uptime.
@@ -98,6 +102,11 @@ impl Reckoning {
         Reckoning { knowledge, looked_at: uptime, ..Reckoning::default() }
     }
 
+    /// That of a process without a predecessor, whose ledger has reached this date.
+    pub fn after_date(date: Duration) -> Reckoning {
+        Reckoning { knowledge: Knowledge::Dated(date), ..Reckoning::default() }
+    }
+
     /// `None` if it does not know the time, or must first see the clocks again.
     pub fn count(&self, now: Duration) -> Option<Count> {
         let is_watched = self.looked_at.is_some_and(|at| now.saturating_sub(at) <= LONGEST_STEP);
@@ -106,7 +115,7 @@ impl Reckoning {
 
     pub fn basis(&self) -> TimeBasis {
         match self.knowledge {
-            Knowledge::Nothing => TimeBasis::Nothing,
+            Knowledge::Nothing | Knowledge::Dated(_) => TimeBasis::Nothing,
             Knowledge::BeforeBoot(_) => TimeBasis::EarlierBoot,
             Knowledge::Counting(..) => TimeBasis::ThisBoot,
         }
@@ -188,12 +197,13 @@ impl Reckoning {
                 if shown.latest + TOLERATED < last.time.earliest {
                     return Some(last);
                 }
-                let outage = Some(shown.distance_to(last.time)).filter(|gap| *gap > LONGEST_OUTAGE);
-                Some(Count {
-                    time: shown,
-                    unconfirmed: last.unconfirmed + outage.unwrap_or_default(),
-                })
+                let unconfirmed = last.unconfirmed + doubted(shown.distance_to(last.time));
+                Some(Count { time: shown, unconfirmed })
             }
+            (Knowledge::Dated(date), None) => Some(Count {
+                time: shown,
+                unconfirmed: doubted(shown.earliest.saturating_sub(date)),
+            }),
             (Knowledge::Nothing, None) => Some(Count::sure_of(shown)),
         }
     }
@@ -217,6 +227,17 @@ impl Reckoning {
         Some(shown.latest.as_millis() as i64 - counted.latest.as_millis() as i64)
     }
 
+    /// Confirms an outage that is not too long, if it `is_right` about the time that it has counted.
+    pub fn excuse_outage(&mut self, now: Duration, is_right: impl FnOnce(TimeBounds) -> bool) {
+        if let Knowledge::Counting(count, at) = &mut self.knowledge
+            && !count.unconfirmed.is_zero()
+            && count.unconfirmed <= LONGEST_OUTAGE
+            && is_right(count.after(now.saturating_sub(*at)).time)
+        {
+            count.unconfirmed = Duration::ZERO;
+        }
+    }
+
     /// Takes the clocks' time on an operator's word. `false` if they give none.
     pub fn confirm(&mut self, now: Duration) -> bool {
         let looked_at = self.looked_at.filter(|at| now.saturating_sub(*at) <= LONGEST_STEP);
@@ -225,6 +246,10 @@ impl Reckoning {
         self.unwatched = Duration::ZERO;
         true
     }
+}
+
+fn doubted(outage: Duration) -> Duration {
+    if outage > BRIEF_OUTAGE { outage } else { Duration::ZERO }
 }
 
 fn earliest_of(counts: &[Count]) -> Option<Count> {

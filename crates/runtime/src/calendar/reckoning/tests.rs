@@ -15,6 +15,7 @@ struct Bench {
     true_s: i64,
     uptime: Duration,
     has_peers: bool,
+    lacks_time_service: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +34,10 @@ enum Step {
     /// The node is one of several from here on.
     InCluster,
     Confirm,
+    /// Whether the kernel knows the true time from here on. At first it does.
+    TimeService(bool),
+    /// A new node starts from a checkpoint that is so many seconds old.
+    Restore(i64),
 }
 
 use Step::*;
@@ -58,6 +63,9 @@ impl Bench {
         let clocks = Vec::from_iter(clocks.iter().map(|&error| self.off_by(error)));
         let peers = Vec::from_iter(peer.map(|error| Count::sure_of(self.off_by(error))));
         self.reckoning.look(self.uptime, &clocks, &peers, PATIENCE * self.has_peers.into());
+        let known = Some(self.off_by(0)).filter(|_| !self.lacks_time_service);
+        self.reckoning
+            .excuse_outage(self.uptime, |time| known.is_some_and(|own| own.is_near(time)));
     }
 
     fn take(&mut self, step: Step) {
@@ -76,6 +84,8 @@ impl Bench {
                 self.uptime = Duration::ZERO;
             }
             UptimeLeap(seconds) => self.uptime += Duration::from_secs(seconds as u64),
+            TimeService(has_one) => self.lacks_time_service = !has_one,
+            Restore(age_s) => self.reckoning = Reckoning::after_date(self.off_by(-age_s).earliest),
             InCluster => self.has_peers = true,
             Confirm => _ = self.reckoning.confirm(self.uptime),
         }
@@ -151,6 +161,16 @@ const TABLE: &[(&str, &[Step], Outcome)] = &[
     ("a long weekend", &[RIGHT, Reboot(3 * DAY + 16 * HOUR), RIGHT], Right),
     ("a reboot with a clock behind", &[RIGHT, Reboot(60), BEHIND], Off(-61, true)),
     ("a reboot with a clock far ahead", &[RIGHT, Reboot(60), Clocks(&[30 * DAY])], HoldsTimers),
+    ("... or an hour ahead", &[RIGHT, Reboot(60), AHEAD], HoldsTimers),
+    ("a reboot without a time service", &[TimeService(false), RIGHT, Reboot(240), RIGHT], Right),
+    ("an hour off without one", &[TimeService(false), RIGHT, Reboot(HOUR), RIGHT], HoldsTimers),
+    ("... until it starts", &[TimeService(false), RIGHT, Reboot(HOUR), RIGHT, TimeService(true), RIGHT], Right),
+    ("... or an operator confirms", &[TimeService(false), RIGHT, Reboot(HOUR), RIGHT, Confirm], Right),
+    ("a restore", &[Restore(DAY), RIGHT], Right),
+    ("a failover without a time service", &[TimeService(false), Restore(240), RIGHT], Right),
+    ("a restore with a clock ahead", &[Restore(60), AHEAD], HoldsTimers),
+    ("a restore of a date in the future", &[Restore(-DAY), RIGHT], Right),
+    ("a new node beside one that counts", &[Restore(30 * DAY), Peer(&[0], 0)], Right),
     ("a month with the machine off", &[RIGHT, Reboot(30 * DAY), RIGHT], HoldsTimers),
     ("... and another reboot", &[RIGHT, Reboot(30 * DAY), RIGHT, Reboot(9), RIGHT], HoldsTimers),
     ("... and an operator confirms", &[RIGHT, Reboot(30 * DAY), RIGHT, Confirm], Right),

@@ -104,7 +104,7 @@ def follow(work: Path, benchmark: subprocess.Popen[bytes], log: Path) -> str:
     while not (listings := list(work.glob("*/ledger/cluster.json"))):
         wait_a_moment(benchmark, log)
     ledger, own_log = listings[0].parent, work / "follower.log"
-    command: Command = [LEDGERLINE, "backup", "follow", "--config", ledger / "ledgerline.toml", "--to", work / "far.toml"]
+    command: Command = [LEDGERLINE, "backup", "follow", "--no-lease", "--config", ledger / "ledgerline.toml", "--to", work / "far.toml"]
     with running(command, own_log) as follower:
         while not (ledger.parent / "verify.log").exists():
             wait_a_moment(benchmark, log)

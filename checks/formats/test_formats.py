@@ -326,7 +326,7 @@ def main():
     os.chdir(options.folder)
     ledger = Ledger(options)
     with open("follower.log", "w") as log:
-        follower = subprocess.Popen([ledger.binary, *f"backup follow {CONFIG} --to backup".split()], stdout=log, stderr=log)
+        follower = subprocess.Popen([ledger.binary, *f"backup follow {CONFIG} --to backup --no-lease".split()], stdout=log, stderr=log)
     try:
         wait_until("the backup has a moment", lambda: "It has epochs" in ledger.run("backup list --from backup", fails=None))
         check(ledger, Registry(Path("secrets"), options.registry), follower)

@@ -47,7 +47,8 @@ class Backed(Fed):
     def follow(self) -> None:
         self.followers = [it for it in self.followers if it.poll() is None]
         self.signal_followers(signal.SIGCONT)
-        words = [self.binary, "backup", "follow", "--config", self.config, "--to", self.backup] + ["--lease", "10s"] * (self.options.ending == "lease")
+        words = [self.binary, "backup", "follow", "--config", self.config, "--to", self.backup]
+        words += ["--lease", "10s"] if self.options.ending == "lease" else ["--no-lease"]
         with open(self.folder / "logs/followers.log", "a") as log:
             self.followers += [subprocess.Popen(words, stdout=log, stderr=log) for _ in range(2 - len(self.followers))]
 

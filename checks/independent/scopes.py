@@ -154,7 +154,7 @@ STEPS["zone@replaced-in-version"] = partial(native_faults.replace_zone, prepare=
 
 def break_things(cluster: outputs.Fed, users: Readers, stack: ExitStack) -> None:
     def follow() -> subprocess.Popen:
-        return launch(stack, cluster, "backup", "follow", "--config", cluster.config, "--to", cluster.folder / "backup")
+        return launch(stack, cluster, "backup", "follow", "--config", cluster.config, "--to", cluster.folder / "backup", "--no-lease")
 
     follower = follow()
     users.start("sender by Kafka's protocol", users.produce())

@@ -140,7 +140,7 @@ def propose_resize(cluster: Cluster) -> None:
 def make(ledger: Ledger, ending: str, site: Path) -> None:
     create(ledger)
     backup = site / "backup"
-    with subprocess.Popen([ledger.binary, "backup", "follow", "--config", ledger.config, "--to", backup]) as follower:
+    with subprocess.Popen(ledger.follower(backup)) as follower:
         try:
             answers = send_round(ledger, 0)
             register(ledger, 0)

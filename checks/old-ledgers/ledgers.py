@@ -81,6 +81,11 @@ class Ledger:
         assert ended.returncode == 0, f"{words}: {ended.stdout}{ended.stderr}"
         return ended.stdout
 
+    def follower(self, backup: Path) -> list[str | Path]:
+        """The command that keeps a backup. Earlier releases know no choice about the lease."""
+        choice = ["--no-lease"] if "--no-lease" in self.run("backup", "follow", "--help") else []
+        return [self.binary, "backup", "follow", "--config", self.config, "--to", backup, *choice]
+
     def export(self, out: Path, *flags: str) -> None:
         self.run("snapshot", "export", "--config", self.config, "--out", out, *flags)
 

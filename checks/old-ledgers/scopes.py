@@ -83,8 +83,7 @@ def create(ledger: Ledger) -> None:
 
 def make(ledger: Ledger, _ending: str, site: Path) -> None:
     create(ledger)
-    follow: list[str | Path] = [ledger.binary, "backup", "follow", "--config", ledger.config, "--to", site / "backup"]
-    with subprocess.Popen(follow) as follower, ThreadPoolExecutor(READS_AT_ONCE + BATCHES_AT_ONCE) as pool:
+    with subprocess.Popen(ledger.follower(site / "backup")) as follower, ThreadPoolExecutor(READS_AT_ONCE + BATCHES_AT_ONCE) as pool:
         try:
             wide_row = {"name": "x" * WIDE_BYTES, "team": 0, "rank": 0}
             post_batch(ledger, -1, [script("wide", "lines", [{"write": [[WIDE_PARENT, number], wide_row]}]) for number in range(WIDE_ROWS)])

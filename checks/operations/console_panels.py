@@ -66,7 +66,7 @@ def groups() -> None:
 
 def backup() -> None:
     assert not rows("backups")
-    with subprocess.Popen([binary, "backup", "follow", "--config", folder / "ledgerline.toml", "--to", folder / "far-away"]) as follower:
+    with subprocess.Popen([binary, "backup", "follow", "--no-lease", "--config", folder / "ledgerline.toml", "--to", folder / "far-away"]) as follower:
         try:
             expect("the backup is shown", lambda: [row[0] for row in rows("backups")] == [str(folder / "far-away")])
         finally:

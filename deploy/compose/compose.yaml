@@ -64,7 +64,7 @@ services:
 
   backup:
     <<: *node
-    command: backup follow --config /etc/ledgerline/ledgerline.toml --to /var/lib/ledgerline/backup --keep 1d
+    command: backup follow --config /etc/ledgerline/ledgerline.toml --to /var/lib/ledgerline/backup --keep 1d --no-lease
     volumes:
       - ./ledgerline.toml:/etc/ledgerline/ledgerline.toml:ro
       - store:/var/lib/ledgerline-store

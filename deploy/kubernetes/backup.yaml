@@ -24,7 +24,7 @@ spec:
       containers:
         - name: backup
           image: ledgerline
-          args: [backup, follow, --config, /etc/ledgerline/ledgerline.toml, --to, /etc/ledgerline/backup.toml]
+          args: [backup, follow, --config, /etc/ledgerline/ledgerline.toml, --to, /etc/ledgerline/backup.toml, --no-lease]
           env:
             - { name: LEDGERLINE_LOG_FORMAT, value: json }
           envFrom:

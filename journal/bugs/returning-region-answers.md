@@ -6,7 +6,7 @@
 
 **The cause.** A starting node took 5 s of silence for "no fence". The proof that only a lease helps is about nodes that keep running.
 
-**The fix.** [A cold start waits](../cold-starts.md) until the backup was seen. A fence always waits out a lease.
+**The fix.** [A cold start waits](../cold-starts.md) until the backup was seen. A fence always waits out a lease. A new backup needs `--lease` or `--no-lease`, so that nobody is without one unawares.
 
 **What it costs.** One command, if a whole ledger starts after more than a minute while its backup is out of reach. With a backup and no lease, each node makes one more small read every 3 s, and the ledger and its follower one write each.
 

@@ -60,6 +60,7 @@ class Region:
         return fetch_json(self.port, "/v1/checkpoints?wait_ms=300000", "")["epoch"]
 
     def start_follower(self, *words):
+        words = words if "--lease" in words else (*words, "--no-lease")
         self.rig.spawn(
             f"{self.name}-follower", "backup", "follow", "--config", self.config, "--to", self.backup, *words
         )

@@ -163,10 +163,11 @@ impl Backup {
         Ok(Backup { fence: fence.map(Arc::new), ..backup })
     }
 
-    /// Opens this ledger's backup, or begins one in an empty location.
+    /// Opens this ledger's backup, or begins one in an empty location if it `may_begin`.
     pub async fn open_or_begin(
         location: &CheckpointsConfig,
         identity: &Identity,
+        may_begin: bool,
     ) -> anyhow::Result<Backup> {
         let (store, url) = (CheckpointStore::open(location)?, &location.url);
         let files = store.files();
@@ -185,6 +186,13 @@ impl Backup {
                 "{url} is not empty, and is no backup: it holds {path}. Name an empty location"
             ),
             (None, None) => {
+                ensure!(
+                    may_begin,
+                    "{url} holds no backup yet, and a new one needs a choice. With --lease TIME, a \
+                     failover is safe even if the old region is only cut off, but the ledger stalls \
+                     when no follower runs. With --no-lease it never depends on its backup, and you \
+                     must stop its nodes before a failover. See docs/how-to/failover.md"
+                );
                 store.check_servers().await?;
                 let Identity { ledger, application, configuration, .. } = identity.clone();
                 let token = Some(rand::random());

@@ -67,6 +67,8 @@ pub struct Settings {
     pub archive_for: Duration,
     /// As [`Report::archive_bytes`].
     pub archive_bytes: u64,
+    /// Whether a lease was asked for or declined. No backup begins without that choice.
+    pub has_chosen_on_lease: bool,
 }
 
 /// Keeps one backup current.
@@ -137,7 +139,8 @@ impl Follower {
         settings: Settings,
     ) -> Result<Arc<Follower>> {
         let identity = store.identity_in(0).await?;
-        let backup = Backup::open_or_begin(location, &identity).await?;
+        let backup =
+            Backup::open_or_begin(location, &identity, settings.has_chosen_on_lease).await?;
         if !backup.is_fence_begun().await? {
             backup.files.mend_copies().await?;
         }

@@ -53,6 +53,10 @@ pub enum BackupCommand {
         /// failover can wait that out. It is at least 10s, and stays with the backup.
         #[arg(long, value_name = "TIME", value_parser = duration)]
         lease: Option<Duration>,
+        /// Begins a backup without a lease, so that you must stop the old nodes before a failover. A new
+        /// backup needs this or --lease. It ends no lease that the backup has.
+        #[arg(long, conflicts_with = "lease")]
+        no_lease: bool,
     },
     /// Says which moments a backup has, and which it lacks.
     List(Named),
@@ -144,6 +148,7 @@ impl BackupCommand {
                 archive_for,
                 archive_mib,
                 lease,
+                no_lease,
             } => {
                 ensure!(
                     lease.is_none_or(|it| it >= SHORTEST_LEASE),
@@ -160,7 +165,8 @@ impl BackupCommand {
                 let usual =
                     if is_bucket { ARCHIVE_MIB_IN_A_BUCKET } else { ARCHIVE_MIB_IN_A_FOLDER };
                 let archive_bytes = archive_mib.unwrap_or(usual).saturating_mul(1 << 20);
-                let settings = Settings { keep, archive_for, archive_bytes };
+                let has_chosen_on_lease = no_lease || lease.is_some();
+                let settings = Settings { keep, archive_for, archive_bytes, has_chosen_on_lease };
                 let to = location(&to, Some(&config.checkpoints))?;
                 tokio::select! {
                     totals = follow(&config, &to, settings, shutdown_signal()) => println!("{}", totals?),

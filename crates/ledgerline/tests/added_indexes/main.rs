@@ -60,7 +60,7 @@ fn start_with_a_backup(site: &Site) -> Child {
         "{refusal}"
     );
     site.start();
-    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup --no-lease"));
     eventually("the backup has begun", || fs::read_dir(site.path("backup/points")).ok()?.next())
         .unwrap();
     follower
@@ -108,7 +108,7 @@ fn restore_the_moment_before_an_index(site: &Site) {
 
         // Another follower goes on from there.
         _ = (follower.kill(), follower.wait());
-        follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+        follower = site.spawn(&format!("backup follow {CONFIG} --to backup --no-lease"));
         fs::remove_file(site.path("node.closed")).unwrap();
         command.join().unwrap().unwrap();
         let later = site.send([json!({"delete": 1})])[0]["epoch"].as_u64().unwrap();

@@ -24,7 +24,7 @@ impl<'a> Followed<'a> {
     fn start(config: &'a Path) -> Self {
         let (folder, reaper) = (TempDir::new().unwrap(), Reaper::start().unwrap());
         let mut follow = Command::new(std::env::current_exe().unwrap());
-        follow.args(["backup", "follow", "--config"]).arg(config).arg("--to");
+        follow.args(["backup", "follow", "--no-lease", "--config"]).arg(config).arg("--to");
         reaper.adopt(follow.arg(folder.path().join("backup")).stderr(Stdio::null()));
         let backup =
             Followed { config, follower: follow.spawn().unwrap(), folder, _reaper: reaper };

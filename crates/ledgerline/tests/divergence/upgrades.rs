@@ -160,7 +160,9 @@ pub fn an_older_ledger_is_not_restored_in_another_form() {
     site.restart_with(&[UNCHANGED]).unwrap();
     let (backup, reaper) = (site.path("backup"), Reaper::start().unwrap());
     let mut follow = Command::new(&site.binary);
-    follow.args(["backup", "follow", "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    follow
+        .args(["backup", "follow", "--no-lease", "--config"])
+        .arg(site.path("ledger/ledgerline.toml"));
     reaper.adopt(follow.arg("--to").arg(&backup));
     let (mut follower, mut first_epoch) = (follow.spawn().unwrap(), None);
     let location = CheckpointsConfig { url: backup.display().to_string(), ..Default::default() };

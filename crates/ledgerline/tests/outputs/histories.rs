@@ -159,7 +159,7 @@ pub fn outlast_a_restore(site: &Site) {
     site.start(FEED);
     site.start_postgres();
     let _sink = site.spawn(&site.sink());
-    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup --no-lease"));
     // A backup has no epoch from before its follower began.
     eventually("the backup has begun", || {
         site.run("backup list --from backup").ok().filter(|listed| listed.contains("It has epochs"))

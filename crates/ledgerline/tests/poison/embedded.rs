@@ -303,7 +303,7 @@ pub fn an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation(
 
 pub fn a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict() {
     let site = Site::new();
-    let mut follow = site.command(&["backup", "follow", "--to", "backup"]);
+    let mut follow = site.command(&["backup", "follow", "--no-lease", "--to", "backup"]);
     let mut follower = follow.stderr(Stdio::null()).spawn().unwrap();
     let restores = |rows: &str| {
         site.run(&["snapshot", "export", "--from-backup", "backup", "--out", "then"]).ok()?;

@@ -25,7 +25,8 @@ fn nodes_archive_for_a_new_backup_whose_follower_has_never_reached_them() {
         file = file.replace(&node.http, &node.http.replace("127.0.0.1", "127.0.0.2"));
     }
     fs::write(site.path("old/walled.toml"), file).unwrap();
-    let follower = site.start("follower", "backup follow --config old/walled.toml --to backup");
+    let follower =
+        site.start("follower", "backup follow --config old/walled.toml --to backup --no-lease");
     site.await_epoch("backup", 0);
     follower.stop();
     outrun_the_log(&site, &traffic, &url);

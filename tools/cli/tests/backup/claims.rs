@@ -48,7 +48,7 @@ pub fn an_hour_ahead(site: &Site) -> Command {
 }
 
 fn fast_follower(site: &Site, config: &str) -> Process {
-    let words = format!("backup follow --config {config} --to backup");
+    let words = format!("backup follow --config {config} --to backup --no-lease");
     let follower = site.start_as(an_hour_ahead(site), "follower", &words);
     site.await_epoch("backup", 0);
     let began = now();

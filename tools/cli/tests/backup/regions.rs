@@ -136,7 +136,8 @@ fn failing_over_from_a_region_that_was_cut_off_loses_only_the_events_that_are_li
     let [old, new] = ["old", "new"].map(|name| Region::new(&site, name, site.next_ports()));
     let ([fence, init, positions], [lost]) = (commands("Failing over"), commands("When the old"));
     let running = old.create();
-    let mut follower = site.start("follower", "backup follow --config old.toml --to backup");
+    let mut follower =
+        site.start("follower", "backup follow --config old.toml --to backup --no-lease");
     traffic.during(&old.url, || {
         traffic.await_more(100);
         site.await_epoch("backup", traffic.last_epoch());
@@ -188,7 +189,7 @@ fn kafka_clients_learn_which_offsets_a_failover_took_back() {
     let [old, new] = ["old", "new"].map(|name| Region::new(&site, name, kafka_port));
     let ([fence, init, positions], [lost]) = (commands("Failing over"), commands("When the old"));
     let (running, first) = (old.create(), producer(&old.brokers));
-    let follower = site.start("follower", "backup follow --config old.toml --to backup");
+    let follower = site.start("follower", "backup follow --config old.toml --to backup --no-lease");
     produce(&first, PRODUCED..PRODUCED + 10);
     let kept = consume(&old.brokers, RESULTS, 10);
     site.await_epoch("backup", last_epoch(&kept));
@@ -243,7 +244,8 @@ fn a_planned_move_under_load_keeps_every_answer() {
     let [old, new] = ["old", "new"].map(|name| Region::new(&site, name, kafka_port));
     let [end, fence, init] = commands("Moving on purpose");
     let (_log_servers, _nodes) = old.create();
-    let mut follower = site.start("follower", "backup follow --config old.toml --to backup");
+    let mut follower =
+        site.start("follower", "backup follow --config old.toml --to backup --no-lease");
     site.await_epoch("backup", 0);
     traffic.during(&old.url, || {
         traffic.await_more(200);

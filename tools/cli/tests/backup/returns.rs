@@ -139,6 +139,19 @@ fn the_word_that_the_old_ledger_is_stopped_does_not_shorten_its_lease() {
 }
 
 #[test]
+fn only_a_new_backup_needs_a_choice_for_or_against_a_lease() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let _ledger = site.serve("old", "--from tables");
+    let follow = "backup follow --config old/ledgerline.toml --to backup";
+    site.refuses(follow, "--no-lease");
+    assert!(!site.path("backup/backup.json").exists());
+    site.follow("old", "backup").stop();
+
+    let _follower = site.start("follower", follow);
+    site.await_epoch("backup", traffic.send(&site.url("old"), 1));
+}
+
+#[test]
 fn neither_another_backups_lease_nor_a_damaged_root_hides_a_fence() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let running =

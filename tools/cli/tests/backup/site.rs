@@ -243,7 +243,9 @@ impl Site {
     }
 
     pub fn start_follower(&self, ledger: &str, flags: &str) -> Process {
-        self.start("follower", &format!("backup follow --config {ledger}/ledgerline.toml {flags}"))
+        let choice = if flags.contains("--lease") { "" } else { "--no-lease" };
+        let words = format!("backup follow --config {ledger}/ledgerline.toml {flags} {choice}");
+        self.start("follower", &words)
     }
 
     /// Follows a ledger into the folder `backup`, and waits until that has a moment.

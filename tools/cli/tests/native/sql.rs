@@ -220,7 +220,7 @@ fn exports_and_backups_need_no_other_file() {
     let (process, bank) = serve(&site, 0, "bank.sql --dir ledger");
     let text = site.read("bank.sql");
     fs::remove_file(site.path("bank.sql")).unwrap();
-    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup"));
+    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup --no-lease"));
     bank.do_business();
     let tables = export(&site, "ledger");
     site.succeeds(&format!("snapshot export --config {CONFIG} --out parquet --format parquet"));

@@ -135,7 +135,7 @@ fn check_sales(site: &Site, versions: &[u64], origin: &str) -> bool {
 fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
     let site = site();
     let (process, shop) = serve(&site, 0, "shop.sql --dir ledger");
-    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup"));
+    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup --no-lease"));
     wait_until("the backup has begun", || {
         site.run("snapshot export --from-backup backup --out first").is_ok()
     });

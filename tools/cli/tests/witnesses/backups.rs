@@ -14,7 +14,7 @@ use crate::{CONFIG, NODES, epoch_of, eventually};
 fn a_backup_of_an_earlier_release_follows_its_ledger_after_an_accepted_loss() {
     let cluster = Cluster::start(0);
     let follow = || {
-        let words = format!("backup follow {CONFIG} --to backup");
+        let words = format!("backup follow {CONFIG} --to backup --no-lease");
         cluster.command().args(words.split(' ')).stderr(Stdio::null()).spawn().unwrap()
     };
     let lists =

@@ -158,6 +158,7 @@ impl World {
             keep: Keep::AtLeast(keep),
             archive_for: millis(1 << 30),
             archive_bytes: 1 << 30,
+            has_chosen_on_lease: true,
         };
         let main = async move || {
             let config = scenario.config(scenario.shapes[0], 0, &disk);

@@ -123,8 +123,12 @@ async fn back_up(
 ) -> Vec<Epoch> {
     let (location, mut epochs) = (backup_in(site), Vec::new());
     let route = async |moment| Backup::open(&location).await.ok()?.route_to(moment).await.ok();
-    let settings =
-        Settings { keep: Keep::Unchanged, archive_for: Duration::ZERO, archive_bytes: 0 };
+    let settings = Settings {
+        keep: Keep::Unchanged,
+        archive_for: Duration::ZERO,
+        archive_bytes: 0,
+        has_chosen_on_lease: true,
+    };
     let until_done = async {
         eventually(async || route(Moment::Latest).await).await;
         epochs = work().await;

@@ -86,6 +86,7 @@ async fn a_follower_gives_up_no_receipt_because_its_reader_is_silent() {
         keep: ledgerline_backup::Keep::Unchanged,
         archive_for: day,
         archive_bytes: 1 << 30,
+        has_chosen_on_lease: true,
     };
     let follower =
         Follower::new((ledger.checkpoint_store.clone(), log.clone()), &location, settings)

@@ -87,7 +87,7 @@ def make(ledger: Ledger, ending: str, site: Path) -> None:
     def pay_next() -> None:
         answers.append(pay(ledger, len(answers), f"batch-{len(answers)}"))
 
-    with subprocess.Popen([ledger.binary, "backup", "follow", "--config", ledger.config, "--to", site / "backup"]) as follower:
+    with subprocess.Popen(ledger.follower(site / "backup")) as follower:
         try:
             pay_next()
             file.write_text(SECOND_VERSION)

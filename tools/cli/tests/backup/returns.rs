@@ -10,6 +10,7 @@ use crate::site::{FENCE, Process, Site, assert_holds, eventually};
 use crate::traffic::Traffic;
 
 const REPLACED: &str = "another ledger has taken its place";
+const CONFIRM: &str = "backup confirm-unfenced --config old/ledgerline.toml";
 const READY: &str = "Every node is ready";
 const RUNNING: &str = "old/checkpoints/backups/running.json";
 
@@ -39,6 +40,7 @@ fn a_ledger_runs_while_its_backup_is_out_of_reach_and_stops_once_it_sees_a_fence
     drop(running);
     site.succeeds(FENCE);
     site.rename("backup", "unmounted");
+    site.succeeds(CONFIRM);
     let mut ledger = site.serve("old", "");
     traffic.send(&site.url("old"), 1);
     assert!(!site.path("backup").exists());
@@ -98,7 +100,7 @@ fn a_cold_start_goes_on_once_the_node_or_a_follower_sees_the_backup_or_an_operat
         drop(ledger);
     };
     let ledger = start_and_see_it_wait(&site);
-    site.succeeds("backup confirm-unfenced --config old/ledgerline.toml");
+    site.succeeds(CONFIRM);
     answers(ledger);
 
     age_the_last_run(&site);
@@ -176,6 +178,7 @@ fn the_fence_of_another_ledgers_backup_in_the_same_place_stops_nothing() {
     fs::remove_dir_all(site.path("backup")).unwrap();
     drop((site.serve("other", "--from tables"), site.follow("other", "backup")));
     site.succeeds(FENCE);
+    site.succeeds(CONFIRM);
     site.serve("old", "").stop();
 }
 

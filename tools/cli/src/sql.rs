@@ -26,7 +26,9 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<()> {
         let sql = read(&self.file)?;
-        compile_or_exit(&self.file, &sql);
+        if let Err(mistake) = ledgerline_sql::application(&sql.name, &sql.source.text) {
+            exit_with(&self.file, mistake);
+        }
         print!("{}", ledgerline_sql::compile(&sql.source.text)?.describe_keys());
         Ok(())
     }
@@ -63,13 +65,15 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
 ) -> Result<()> {
     if let Some(path) = named_file(matches) {
         let given = read(path)?;
-        let application = compile_or_exit(path, &given);
+        // The file may have been renamed, and the ledger keeps its name. A new ledger might refuse its text.
+        let is_given = |stored: &SqlFile| stored.source.text == given.source.text;
+        let compile_anew = || {
+            let compiled = ledgerline_sql::application(&given.name, &given.source.text);
+            Arc::new(compiled.unwrap_or_else(|mistake| exit_with(path, mistake)))
+        };
         return match own_sql(matches).await {
             None => match sql_to_continue(matches, compile_stored).await? {
-                None => run(application).await,
-                Some(old) if old.source.text == given.source.text => {
-                    run(compile_stored(&old)?).await
-                }
+                Some(old) if is_given(&old) => run(compile_stored(&old)?).await,
                 Some(old) => bail!(
                     "the ledger that is to be continued runs SQL that {}, so this is another \
                      application or version than {}. No ledger was created. Name no file, and \
@@ -77,20 +81,25 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
                     first_difference(&old.source.text, &given.source.text),
                     path.display()
                 ),
-            },
-            // The file may have been renamed, and the ledger keeps its name.
-            Some(Some(stored)) if stored.source.text == given.source.text => {
-                run(compile_stored(&stored)?).await
-            }
-            Some(stored) => bail!(
-                "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
-                 run the ledger as it is, name no file. To change its application, use `deploy`",
-                path.display(),
-                match stored {
-                    Some(stored) => first_difference(&stored.source.text, &given.source.text),
-                    None => "is written in Rust".into(),
+                None if sql_of_origin(matches).await.as_ref().is_some_and(is_given) => {
+                    run(compile_stored(&given)?).await
                 }
-            ),
+                None => run(compile_anew()).await,
+            },
+            Some(Some(stored)) if is_given(&stored) => run(compile_stored(&stored)?).await,
+            Some(stored) => {
+                // A mistake in the file is told first.
+                compile_anew();
+                bail!(
+                    "{} is not the application that this ledger runs, which {}. Nothing was changed. To \
+                 run the ledger as it is, name no file. To change its application, use `deploy`",
+                    path.display(),
+                    match stored {
+                        Some(stored) => first_difference(&stored.source.text, &given.source.text),
+                        None => "is written in Rust".into(),
+                    }
+                )
+            }
         };
     }
     let stored = match own_sql(matches).await {
@@ -152,11 +161,6 @@ pub fn read(path: &Path) -> Result<SqlFile> {
         |letter: char| if letter.is_ascii_alphanumeric() || letter == '-' { letter } else { '_' };
     let name = stem.chars().map(plain).take(MOST_NAME_BYTES).collect();
     Ok(SqlFile { name, source: SqlSource { text, lineage: None } })
-}
-
-fn compile_or_exit(path: &Path, sql: &SqlFile) -> Arc<Application> {
-    let compiled = ledgerline_sql::application(&sql.name, &sql.source.text);
-    compiled.unwrap_or_else(|mistake| exit_with(path, mistake)).into()
 }
 
 /// Editors read this form, so it has no `error:` in front. The command has not begun.

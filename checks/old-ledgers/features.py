@@ -140,7 +140,7 @@ def propose_resize(cluster: Cluster) -> None:
 def make(ledger: Ledger, ending: str, site: Path) -> None:
     create(ledger)
     backup = site / "backup"
-    with subprocess.Popen([ledger.binary, "backup", "follow", "--config", ledger.config, "--to", backup]) as follower:
+    with subprocess.Popen(ledger.follower(backup)) as follower:
         try:
             answers = send_round(ledger, 0)
             register(ledger, 0)
@@ -164,6 +164,8 @@ def make(ledger: Ledger, ending: str, site: Path) -> None:
 
 def check_rows(ledger: Ledger, seen: Json) -> None:
     assert [get(ledger, path) for path in ROWS] == seen["rows"]
+    if get(ledger, "tables/cards/rows/2")["held"] != "0.00":
+        ledger.run("clocks", "confirm", "--config", ledger.config)  # The ledger was down since its archive was made.
     wait_until("the brief hold has expired", lambda: get(ledger, "tables/cards/rows/2")["held"] == "0.00")
 
 

@@ -33,6 +33,9 @@ pub struct Cluster {
     pub fallbacks: Vec<Node>,
     /// The numbers of the other nodes that run, though they are not up. They may still owe answers.
     pub lingering: Vec<u16>,
+    /// The numbers of the nodes that are not up, and may yet run a batch that they have not answered. They
+    /// may be silent.
+    pub unsettled: Vec<u16>,
     /// Whether another node takes some node for down, which may be this one.
     pub may_be_missed: bool,
     /// Every topic.

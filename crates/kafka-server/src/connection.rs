@@ -47,6 +47,8 @@ pub struct Connection {
     /// Whether it has so much of the room for produce requests that the rest is left to others.
     has_had_its_share: bool,
     is_closing: bool,
+    /// Whether it has asked what only a consumer or an idempotent producer asks.
+    is_safe_to_move: bool,
     software: Software,
 }
 
@@ -65,6 +67,8 @@ pub(crate) struct Asker {
     /// This machine's address, as the client reached it.
     pub reached: IpAddr,
     pub software: Software,
+    /// Whether it may be a producer without idempotence, whose batches go over other connections.
+    pub may_lack_idempotence: bool,
 }
 
 impl Connection {
@@ -81,6 +85,7 @@ impl Connection {
             unanswered_bytes: 0,
             has_had_its_share: false,
             is_closing: false,
+            is_safe_to_move: false,
             software: Software::Other,
             broker,
         }
@@ -231,6 +236,17 @@ impl Connection {
 
     fn dispatch(&mut self, call: Call, mut body: Body) -> Result<Pending, Close> {
         let grant = self.grant().ok_or(Close::Unauthenticated)?.clone();
+        self.is_safe_to_move |= matches!(
+            call.key,
+            ApiKey::InitProducerId
+                | ApiKey::Fetch
+                | ApiKey::FindCoordinator
+                | ApiKey::JoinGroup
+                | ApiKey::Heartbeat
+                | ApiKey::OffsetCommit
+                | ApiKey::OffsetFetch
+        );
+        let is_safe_to_move = self.is_safe_to_move || self.flows.has_given_sequence();
         let asker = Asker {
             broker: self.broker.clone(),
             grant,
@@ -238,6 +254,7 @@ impl Connection {
             version: call.version,
             reached: self.reached,
             software: self.software,
+            may_lack_idempotence: !is_safe_to_move || self.lacks_idempotence(),
         };
         macro_rules! soon {
             ($handler:path) => {

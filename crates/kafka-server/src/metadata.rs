@@ -73,7 +73,10 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
     let stand_ins = (cluster.nodes.iter())
         .filter_map(|node| Some(broker(stand_in(&asker, node)?, cluster.node(cluster.own)?, node)));
     // librdkafka hangs up on a broker that is not listed, and sends its unanswered batches again.
-    let lingering = cluster.lingering.iter().filter(|_| asker.software == Software::Librdkafka);
+    // If those have no sequence, both copies run. Any other client is better off without a silent broker.
+    let unsettled = cluster.unsettled.iter().filter(|_| asker.may_lack_idempotence);
+    let lingering = BTreeSet::from_iter(cluster.lingering.iter().chain(unsettled));
+    let lingering = lingering.into_iter().filter(|_| asker.software == Software::Librdkafka);
     let lingering = lingering.filter_map(|&number| cluster.node(number));
     let brokers = cluster.brokers(ids).chain(lingering.flat_map(|node| node.brokers(ids)));
     let brokers = brokers.map(|(id, node)| broker(id, node, node)).chain(stand_ins);

@@ -37,6 +37,7 @@ pub(crate) struct Flows {
     /// From its first batch that has no sequence.
     own: Option<Numbering>,
     is_own_broken: bool,
+    has_given_sequence: bool,
     partitions: BTreeMap<PartitionId, Flow>,
     /// How many of them have all the unanswered batches that they may.
     full: usize,
@@ -92,7 +93,14 @@ impl Gap {
 
 impl Flows {
     pub fn new(broker: Arc<Broker>) -> Flows {
-        Flows { broker, own: None, is_own_broken: false, partitions: BTreeMap::new(), full: 0 }
+        Flows {
+            broker,
+            own: None,
+            is_own_broken: false,
+            has_given_sequence: false,
+            partitions: BTreeMap::new(),
+            full: 0,
+        }
     }
 
     pub fn have_room(&self) -> bool {
@@ -101,6 +109,11 @@ impl Flows {
 
     pub fn has_own_numbering(&self) -> bool {
         self.own.is_some()
+    }
+
+    /// Whether the client has numbered a batch itself.
+    pub fn has_given_sequence(&self) -> bool {
+        self.has_given_sequence
     }
 
     pub(super) fn is_own(&self, stamp: &Stamp) -> bool {
@@ -198,6 +211,7 @@ impl Flows {
                 stamp
             }
             Some(given) => {
+                self.has_given_sequence = true;
                 let producer = ProducerId::from_kafka(given.producer_id.cast_unsigned());
                 let epoch = given.producer_epoch.cast_unsigned();
                 let mut stamp = stamp(producer, epoch, given.base_sequence.cast_unsigned());

@@ -122,6 +122,7 @@ impl MemoryLedger {
             own: 0,
             fallbacks: Vec::new(),
             lingering: Vec::new(),
+            unsettled: Vec::new(),
             may_be_missed: false,
             nodes: (0..).zip(ports).map(node).collect(),
             topics: (0..).zip(TOPICS).map(topic).collect(),

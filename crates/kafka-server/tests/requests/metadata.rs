@@ -140,6 +140,29 @@ fn librdkafka_keeps_its_connections_to_a_node_that_is_stopping() {
     }
 }
 
+#[test]
+fn librdkafka_keeps_a_silent_node_unless_it_has_shown_that_a_resend_is_safe() {
+    let rig = Rig::new();
+    rig.ledger
+        .edit_cluster(|cluster| (cluster.nodes[1].is_up, cluster.unsettled) = (false, vec![1]));
+    type Act = fn(&mut Client);
+    let cases: [(Act, usize); 5] = [
+        (|_| {}, 4),
+        (|client| _ = client.produce(SOURCE, 0, plain("a")), 4),
+        (|client| _ = client.produce(SOURCE, 0, batch(&["a"], 0, Some((1, 0)))), 0),
+        (|client| _ = client.ask(4, &InitProducerIdRequest::default()), 0),
+        (|client| _ = client.ask(3, &FindCoordinatorRequest::default()), 0),
+    ];
+    for (act, ids) in cases {
+        let mut client = rig.connect(0);
+        client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text("librdkafka")));
+        act(&mut client);
+        let MetadataResponse { brokers, topics, .. } = client.ask(13, &metadata(&[SOURCE]));
+        assert_eq!(brokers.iter().filter(|broker| broker.port == 9001).count(), ids);
+        assert!(topics[0].partitions.iter().all(|partition| partition.leader_id.0 / 10 != 1));
+    }
+}
+
 /// A known issue. Its consumers with a rack rebalance when a partition's racks change.
 #[test]
 #[should_panic = "a replica has lost its rack"]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_protocol::{Epoch, NodeId, ShardId};
 use ledgerline_support::Beat;
 
@@ -37,6 +38,10 @@ const RECONFIGURING_TICKS: u32 = 400;
 const STRAGGLING_TICKS: u32 = 20;
 /// A peer that is no longer up has answered its clients after this long.
 const LINGERING_TICKS: u32 = 80;
+/// A producer without idempotence has given a batch up after this long, by its own default timeout.
+const UNSETTLED_TICKS: u32 = 2_400;
+/// A node that has been silent for this long drops the requests in its sockets when it wakes.
+const LOST_TICKS: u32 = (LONGEST_PAUSE.as_millis() / TICK.as_millis()) as u32 + 40;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
 const CUT_OFF_TICKS: u32 = 16;
 /// The same with half or more. That may be the side which goes on once the log servers have voted.
@@ -71,6 +76,8 @@ pub(super) struct Presence {
     peers: BTreeMap<NodeId, (Beat, u32)>,
     /// Those that were up a moment ago, each with the ticks since.
     lately_up: BTreeMap<NodeId, u32>,
+    /// Those that may hold clients' batches, each with the ticks since it was up, and since it was heard.
+    unsettled: BTreeMap<NodeId, (u32, u32)>,
     misses_a_peer: bool,
     /// How far the furthest fit sibling was at each recent tick, newest first.
     siblings_done: VecDeque<Epoch>,
@@ -210,6 +217,11 @@ impl Presence {
         self.peers.contains_key(&peer) && self.lately_up.contains_key(&peer)
     }
 
+    /// Whether a peer may yet run a batch that it has not answered, because it lags or is only paused.
+    pub fn is_unsettled(&self, peer: NodeId) -> bool {
+        self.unsettled.contains_key(&peer)
+    }
+
     /// Whether a peer was up until a reconfiguration that has just begun or ended. It holds its clients'
     /// requests meanwhile, and nodes that took it for down at different times would toss them about.
     pub fn is_reconfiguring(&self, peer: NodeId) -> bool {
@@ -281,6 +293,12 @@ impl Presence {
         self.misses_a_peer = up.len() + 1 < nodes;
         self.lately_up.values_mut().for_each(|ticks| *ticks += 1);
         self.lately_up.retain(|_, ticks| *ticks < LINGERING_TICKS);
+        self.unsettled.retain(|peer, (down_ticks, silent_ticks)| {
+            *down_ticks += 1;
+            *silent_ticks = if self.peers.contains_key(peer) { 0 } else { *silent_ticks + 1 };
+            *down_ticks < UNSETTLED_TICKS && *silent_ticks < LOST_TICKS
+        });
+        self.unsettled.extend(up.iter().map(|&peer| (peer, (0, 0))));
         self.lately_up.extend(up.into_iter().map(|peer| (peer, 0)));
         self.doubtful_ticks > if 2 * heard >= nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
     }
@@ -443,6 +461,19 @@ mod tests {
         assert!(presence.lingers(SIBLING) && presence.beat().misses_a_peer);
         (0..LINGERING_TICKS).for_each(|_| hear(&mut presence, false, false));
         assert!(!presence.lingers(SIBLING));
+    }
+
+    #[test]
+    fn a_peer_that_pauses_or_lags_is_unsettled_for_as_long_as_it_may_run_what_it_has() {
+        let longest_pause_ticks = LONGEST_PAUSE.div_duration_f32(TICK) as u32;
+        let mut presence = Presence::default();
+        hear(&mut presence, true, false);
+        pass(&mut presence, longest_pause_ticks, 2, 1, None);
+        assert!(presence.is_unsettled(SIBLING) && !presence.lingers(SIBLING));
+        (0..2 * LOST_TICKS).for_each(|_| hear(&mut presence, false, false));
+        assert!(presence.is_unsettled(SIBLING) && !presence.is_up(SIBLING));
+        pass(&mut presence, SILENT_TICKS + LOST_TICKS, 2, 1, None);
+        assert!(!presence.is_unsettled(SIBLING));
     }
 
     #[test]

@@ -40,6 +40,7 @@ struct Facts {
     /// For each node, in the order of their ids.
     are_up: Vec<bool>,
     may_owe_answers: Vec<bool>,
+    are_unsettled: Vec<bool>,
     may_be_missed: bool,
     /// Whether those that seem to be down are listed too.
     lists_all: bool,
@@ -72,10 +73,10 @@ impl View {
             if is_open != self.broker.usage().is_open {
                 tracing::info!("the Kafka port is {}", if is_open { "open" } else { "closed" });
             }
+            // A node that stops owes its verdicts too. The shutdown bounds the wait for them.
             self.broker.set_openness(match is_open {
                 true => Openness::Open,
-                false if stopping_ticks > 0 => Openness::Closed,
-                false if presence.may_be_a_stall() => Openness::Doubtful,
+                false if stopping_ticks == 0 && presence.may_be_a_stall() => Openness::Doubtful,
                 false if presence.is_cut_off() => Openness::Closed,
                 false => Openness::Behind,
             });
@@ -123,6 +124,7 @@ impl View {
             successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
             history: self.ledger.records.history(),
+            are_unsettled: ids().map(|id| presence.is_unsettled(id)).collect(),
             are_up: ids().map(is_named).collect(),
             may_owe_answers: configuration
                 .members
@@ -172,7 +174,10 @@ impl View {
         let fallbacks = next.chain(nodes.iter().filter(|_| facts.lists_all).cloned());
         let fallbacks = fallbacks.filter(|node| listed.insert(node.number)).collect();
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
-        let owing = numbers.iter().zip(&facts.may_owe_answers).filter(|(_, may_owe)| **may_owe);
+        let unlisted = |are_chosen: &[bool]| {
+            let chosen = numbers.iter().zip(are_chosen).filter(|(_, is_chosen)| **is_chosen);
+            chosen.map(|(number, _)| *number).filter(|number| !listed.contains(number)).collect()
+        };
         Cluster {
             ledger: identity.founder(),
             marks: Marks::of(identity, &config),
@@ -181,10 +186,8 @@ impl View {
             nodes,
             fallbacks,
             may_be_missed: facts.may_be_missed,
-            lingering: owing
-                .map(|(number, _)| *number)
-                .filter(|number| !listed.contains(number))
-                .collect(),
+            lingering: unlisted(&facts.may_owe_answers),
+            unsettled: unlisted(&facts.are_unsettled),
             topics: self.topics(standing, &numbers),
             history: facts.history,
             retention: Duration::from_secs(facts.retention_seconds),

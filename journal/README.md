@@ -54,6 +54,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 ## The network between nodes
 
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
+- [unsequenced-batches](unsequenced-batches.md): producers without idempotence are refused where a copy would do harm.
 - [proxy](proxy.md): clients with default settings leave a silent node, as a process beside them moves their connections.
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.

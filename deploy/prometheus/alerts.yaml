@@ -85,6 +85,13 @@ groups:
           summary: "There is little or no room for new consumer groups."
           runbook: docs/reference/runbooks.md#ledgerlinegroupsfull
 
+      - alert: LedgerlineProducersNotIdempotent
+        expr: max by (job, subject) (ledgerline_alert{kind="producers_not_idempotent"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Events of {{ $labels.subject }} can run twice, as a producer is not idempotent."
+          runbook: docs/reference/runbooks.md#ledgerlineproducersnotidempotent
+
       - alert: LedgerlineConsumerLagging
         # These are kafka_exporter's metrics. It reports -1 for a partition without a commit.
         expr: |

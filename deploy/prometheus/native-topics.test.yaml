@@ -58,3 +58,14 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="LedgerlineGroupsFull"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_alert{kind="producers_not_idempotent",subject="transfers",job="ledgerline",instance="a"}
+        values: _x6 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineProducersNotIdempotent"}', value: 1 }

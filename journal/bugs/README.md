@@ -148,6 +148,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
 - [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
+- [A producer with librdkafka's default settings could pay twice](default-librdkafka-pays-twice.md)
 - [A short pause made librdkafka resend batches, and both copies ran](a-short-pause-makes-librdkafka-resend.md)
 - [A proxy that missed the replacement of all nodes never found the new ones](proxy-reads-its-file-once.md)
 - [Behind the proxy, a consumer with a rack got nothing after its node's pause](proxy-starves-rack-consumers.md)

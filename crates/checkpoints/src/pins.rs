@@ -4,6 +4,7 @@ use std::any::type_name;
 
 use ledgerline_config::identity::{Configuration, KafkaIdentity};
 use ledgerline_config::{CheckpointsConfig, LogServers, SettingsRecord};
+use ledgerline_release::Format;
 use ledgerline_upgrades::{Pins, specimens};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +19,18 @@ fn add_all<T: Serialize + DeserializeOwned>(pins: &mut Pins, objects: &Objects) 
     specimens::<T>()
         .iter()
         .for_each(|document| pins.add(&name.unwrap(), &objects.encode(document)));
+}
+
+/// `allow_repeated_events` is written only once an operator sets it, which the release of format 8 cannot.
+fn add_settings(pins: &mut Pins, objects: &Objects) {
+    for record in specimens::<SettingsRecord>() {
+        let mut text = serde_json::to_string(&record).unwrap();
+        if pins.format == Format::FIRST {
+            text = text.replace(r#","allow_repeated_events":["AgA="]"#, "");
+        }
+        let record: SettingsRecord = serde_json::from_str(&text).unwrap();
+        pins.add(&"SettingsRecord", &objects.encode(&record));
+    }
 }
 
 #[test]
@@ -37,7 +50,7 @@ fn the_main_documents_keep_their_bytes() {
             add_all::<Deposition>,
             add_all::<LogLosses>,
             add_all::<LogServers>,
-            add_all::<SettingsRecord>,
+            add_settings,
             add_all::<KnownBuilds>,
         ];
         kinds.iter().for_each(|add_all| add_all(pins, &objects));

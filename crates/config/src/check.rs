@@ -29,7 +29,7 @@ impl Config {
         self.change_feed.check()?;
         self.check_order_log()?;
         self.find_zone_mistake()?;
-        let TopicsConfig { retention_seconds, retention_mib } = self.topics;
+        let TopicsConfig { retention_seconds, retention_mib, .. } = self.topics;
         for (field, value) in
             [("retention_seconds", retention_seconds), ("retention_mib", retention_mib)]
         {

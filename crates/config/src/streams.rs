@@ -89,17 +89,15 @@ impl Config {
         layout
     }
 
-    /// Refuses a section for a stream that the application lacks.
+    /// Refuses a section or a setting for a stream that the application lacks.
     pub fn check_stream_names(&self, application: &Application) -> Result<()> {
-        let Some(name) = self.streams.keys().find(|it| application.stream_named(it).is_none())
-        else {
-            return Ok(());
-        };
+        let is_unknown = |name: &&String| application.stream_named(name).is_none();
+        let section = self.streams.keys().find(is_unknown).map(|name| format!("[streams.{name}]"));
+        let allowed = self.topics.allow_repeated_events.iter().find(is_unknown);
+        let allowed = allowed.map(|name| format!("`{name}` in `allow_repeated_events`"));
+        let Some(mention) = section.or(allowed) else { return Ok(()) };
         let known = Vec::from_iter(application.streams().iter().map(|it| &*it.name)).join(", ");
-        bail!(
-            "the file has [streams.{name}], but `{}` has only the streams {known}",
-            application.name()
-        )
+        bail!("the file has {mention}, but `{}` has only the streams {known}", application.name())
     }
 
     pub(crate) fn check_streams(&self) -> Result<(), Mistake> {

@@ -1,5 +1,7 @@
 //! The topics that a ledger serves itself, and how a client reaches a ledger's topics of either kind.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use ledgerline_kafka::{Login, Mechanism, Security};
 use ledgerline_security::{Renewed, TlsFiles};
@@ -8,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::security::Role;
 
-/// How long the checkpoint store keeps the records of those topics.
+/// What those topics take, and how long the checkpoint store keeps their records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TopicsConfig {
@@ -18,6 +20,9 @@ pub struct TopicsConfig {
     /// Once all topics together take more than this in the checkpoint store, the oldest records go
     /// sooner. By default there is no such limit. After a change, run `settings apply`.
     pub retention_mib: Option<u64>,
+    /// Streams that take events from producers without idempotence, though those can run twice.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub allow_repeated_events: BTreeSet<String>,
 }
 
 /// What a Kafka client needs in order to use a ledger's topics.

@@ -67,4 +67,5 @@ pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use timers::{FoundTimers, TimerSearch};
 pub use topics::courier::PRODUCE_PATIENCE;
+pub use topics::unsequenced::UNSEQUENCED_WINDOW;
 pub use topics::{Shown, TopicsPart};

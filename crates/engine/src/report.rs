@@ -1,10 +1,10 @@
 //! What a replica tells about itself, for `status`, metrics and logs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use ledgerline_api::erased::{CalendarTime, LedgerTime};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use ledgerline_protocol::{Epoch, LaneId, NodeId, OutputId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -63,6 +63,9 @@ pub struct Report {
     /// How much of the room for new consumer groups is taken. Only lane 0's replicas know.
     #[serde(default)]
     pub groups_used_percent: usize,
+    /// The streams of which its lanes have lately had batches without a sequence.
+    #[serde(skip)]
+    pub unsequenced: BTreeSet<StreamId>,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
     /// What the oldest unfinished epoch waits for; empty if there is none.

@@ -75,6 +75,7 @@ pub struct Broker {
 pub(crate) enum Misuse {
     ClosedGroup,
     ReusedSequence,
+    NoSequence,
 }
 
 /// Which clients a broker serves. It sends the others to other nodes: it reads no more of their requests,

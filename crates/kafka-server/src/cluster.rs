@@ -72,6 +72,8 @@ pub struct Topic {
     pub stream: String,
     /// Whether clients may produce to it.
     pub is_source: bool,
+    /// Whether a batch without a sequence is refused, since a second copy of it would do harm.
+    pub needs_sequence: bool,
     /// Whether the records that are produced to it may name their schemas.
     pub uses_registry: bool,
     /// For each partition, the numbers of the nodes that hold it. The first that is up leads.

@@ -156,10 +156,11 @@ impl RegistryCheck {
     }
 }
 
-/// All but the settings that are read afresh for each deletion.
+/// All but the settings that are read afresh for each deletion, and those of the Kafka port.
 fn held_by_replica(record: &SettingsRecord) -> (LedgerSettings, bool) {
     let (retention_seconds, retention_mib, trim_sources_after_seconds) = Default::default();
-    let current = record.for_replicas();
+    let mut current = record.for_replicas();
+    current.allow_repeated_events.clear();
     let held =
         LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
     (held, record.is_registry_disputed())

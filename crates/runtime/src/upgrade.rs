@@ -17,6 +17,7 @@ use ledgerline_protocol::Standing;
 use ledgerline_release::{Format, Formats, Release};
 use tokio::time::{Instant, sleep};
 
+use crate::listener::idempotence;
 use crate::status::{LogServerOverview, NodeOverview, Surveyor};
 
 /// Processes look for a new format every second.
@@ -126,6 +127,8 @@ pub struct Rollout {
     configuration: u32,
     /// Whether a later one is proposed, whose new nodes cannot be asked.
     is_reconfiguring: bool,
+    /// What a node says of Kafka producers that the next format would refuse.
+    endangered_producers: Option<String>,
     /// All that read its formats.
     pub processes: Vec<Process>,
 }
@@ -148,6 +151,10 @@ impl Rollout {
         let configuration = store.current_identity().await?.configuration.number;
         let is_reconfiguring = store.proposal_after(configuration).await?.is_some();
         let overview = Surveyor::survey_ledger(config).await?;
+        let statuses = overview.nodes.iter().flat_map(|node| &node.status);
+        let mut alerts = statuses.flat_map(|status| &status.alerts);
+        let alert = alerts.find(|alert| alert.kind == idempotence::ALERT_KIND);
+        let endangered_producers = alert.map(|alert| alert.message.clone());
         let mut processes =
             Vec::from_iter(overview.log_servers.into_iter().map(Process::of_log_server));
         processes.extend(overview.nodes.into_iter().map(Process::of_node));
@@ -157,7 +164,7 @@ impl Rollout {
         for report in store.sink_reports().await?.into_iter().filter(|report| !report.has_ended) {
             processes.push(Process::reported(Role::Sink, report.name, report.release));
         }
-        Ok(Rollout { format, configuration, is_reconfiguring, processes })
+        Ok(Rollout { format, configuration, is_reconfiguring, endangered_producers, processes })
     }
 
     /// The next step towards the newest of `own`, which are the formats of the operator's binary.
@@ -194,6 +201,8 @@ impl Rollout {
             )
         } else if self.is_reconfiguring {
             "Finish the reconfiguration that is under way, or cancel it".into()
+        } else if let Some(advice) = &self.endangered_producers {
+            advice.clone()
         } else {
             return Step::Finish;
         };
@@ -254,7 +263,13 @@ mod tests {
             Process::reported(role, number.to_string(), release(formats))
         };
         let processes = roles.into_iter().zip(0..).map(process).collect();
-        Rollout { format: Format(8), configuration: 0, is_reconfiguring: false, processes }
+        Rollout {
+            format: Format(8),
+            configuration: 0,
+            is_reconfiguring: false,
+            endangered_producers: None,
+            processes,
+        }
     }
 
     fn advice(rollout: &Rollout, own: Formats) -> String {
@@ -281,7 +296,8 @@ mod tests {
     #[test]
     fn the_way_back_is_kept_until_every_process_is_known_to_work() {
         type Flaw = fn(&mut Rollout);
-        let flaws: [(Flaw, &str); 6] = [
+        let flaws: [(Flaw, &str); 7] = [
+            (|rollout| rollout.endangered_producers = Some("Wait".into()), "Wait"),
             (|rollout| rollout.processes[6].error = Some("refused".into()), "Start log server 6"),
             (|rollout| rollout.processes[3].is_ready = false, "until node 3 is ready"),
             (|rollout| rollout.processes[2].is_on_trial = true, "matched the receipts"),

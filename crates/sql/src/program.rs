@@ -42,6 +42,8 @@ pub struct Stream {
     pub partitions: u32,
     /// For how long an id is remembered.
     pub once_per_id: Option<Duration>,
+    /// Whether the file says that a second copy of an event does no harm.
+    pub repeats_are_harmless: bool,
     /// Whether any procedure sets or cancels its timers.
     pub has_timers: bool,
     /// The `IN` and `INOUT` parameters, named as in an event.

@@ -55,4 +55,8 @@ fn definition(version: u32) -> ApplicationBuilder {
         .stream_with("payments", 36, MovementCodec(Kind::Payment))
         .stream_with("refunds", 4, MovementCodec(Kind::Refund))
         .parse_ahead::<Movement>()
+        // The rules reject a movement whose id has an entry as `duplicate`.
+        .repeats_are_harmless("transfers")
+        .repeats_are_harmless("payments")
+        .repeats_are_harmless("refunds")
 }

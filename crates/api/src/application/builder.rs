@@ -227,6 +227,19 @@ impl ApplicationBuilder {
         Ok(())
     }
 
+    /// Says that the rules of a stream, which has been added, make a second copy of an event harmless, as
+    /// when they reject an id that they have recorded.
+    ///
+    /// Native topics then take its events from Kafka producers without idempotence, as they do under
+    /// [`once_per_id`](Self::once_per_id). This changes no result, and needs no new version.
+    pub fn repeats_are_harmless(mut self, stream: &str) -> Self {
+        let found = self.application.streams.iter_mut().find(|added| added.name == stream);
+        let marked = found.map(|stream| stream.repeats_are_harmless = true);
+        self.noting(
+            marked.ok_or(format!("repeats_are_harmless: no stream {stream} is added before it")),
+        )
+    }
+
     /// Lets transactions [set timers](crate::Transaction::set_timer) and
     /// [enqueue events](crate::Transaction::enqueue) for a stream, which has been added.
     ///

@@ -56,7 +56,7 @@ kinds! {
         layout: [lanes, replication],
     }
     TopicsConfig {
-        settings: [retention_seconds, retention_mib],
+        settings: [retention_seconds, retention_mib, allow_repeated_events],
     }
     SecurityConfig {
         machine: [allow_insecure_network, mesh, http, tokens],
@@ -94,6 +94,7 @@ impl Config {
             allow_event_loss_by_skipped_markers: kafka
                 .is_some_and(|kafka| kafka.allow_event_loss_by_skipped_markers),
             schema_registry: registry.map(|registry| registry.url.trim_end_matches('/').into()),
+            allow_repeated_events: self.topics.allow_repeated_events.clone(),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod kinds;
 mod record;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ pub struct LedgerSettings {
     pub allow_event_loss_by_skipped_markers: bool,
     /// The `url` under `[schema_registry]`.
     pub schema_registry: Option<String>,
+    /// As under `[topics]`. The release of format 8 ignores it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub allow_repeated_events: BTreeSet<String>,
 }
 
 /// One setting whose value would change.
@@ -60,7 +64,7 @@ impl LedgerSettings {
     }
 
     /// Each setting's name and value, in the order of the fields.
-    pub fn listed(&self) -> [(&'static str, String); 7] {
+    pub fn listed(&self) -> [(&'static str, String); 8] {
         fn or_none(value: Option<impl ToString>) -> String {
             value.map_or("none".into(), |value| value.to_string())
         }
@@ -75,6 +79,7 @@ impl LedgerSettings {
                 self.allow_event_loss_by_skipped_markers.to_string(),
             ),
             ("schema_registry.url", or_none(self.schema_registry.as_ref())),
+            ("allow_repeated_events", format!("{:?}", Vec::from_iter(&self.allow_repeated_events))),
         ]
     }
 
@@ -138,6 +143,7 @@ impl Config {
             allow_event_loss_on_power_cut,
             allow_event_loss_by_skipped_markers,
             schema_registry,
+            allow_repeated_events,
         } = ledger.clone();
         let (mut config, own) = (self.clone(), self.ledger_settings());
         // A default stays unwritten, since an embedded ledger saves the result as its file.
@@ -148,6 +154,7 @@ impl Config {
             config.tuning.idempotency_window_s = Some(idempotency_window_s);
         }
         config.topics.retention_mib = retention_mib;
+        config.topics.allow_repeated_events = allow_repeated_events;
         if let Some(kafka) = &mut config.kafka {
             kafka.trim_sources_after_seconds = trim_sources_after_seconds;
             kafka.allow_event_loss_on_power_cut = allow_event_loss_on_power_cut;
@@ -185,6 +192,7 @@ impl Config {
             allow_event_loss_on_power_cut: own.allow_event_loss_on_power_cut,
             allow_event_loss_by_skipped_markers: own.allow_event_loss_by_skipped_markers,
             schema_registry: own.schema_registry.or(old.schema_registry),
+            allow_repeated_events: own.allow_repeated_events,
         }
     }
 

@@ -99,6 +99,10 @@ impl SettingsRecord {
         }
         settle_risk!(allow_event_loss_on_power_cut);
         settle_risk!(allow_event_loss_by_skipped_markers);
+        let allows_no_more = file.allow_repeated_events.is_subset(&before.allow_repeated_events);
+        if all_agree!(allow_repeated_events) && (allows_no_more || is_new!(allow_repeated_events)) {
+            self.current.allow_repeated_events.clone_from(&file.allow_repeated_events);
+        }
         if file.schema_registry.is_some()
             && is_new!(schema_registry)
             && (before.schema_registry.is_none() || all_agree!(schema_registry))
@@ -126,6 +130,7 @@ impl SettingsRecord {
         let current = &mut self.current;
         current.allow_event_loss_on_power_cut &= file.allow_event_loss_on_power_cut;
         current.allow_event_loss_by_skipped_markers &= file.allow_event_loss_by_skipped_markers;
+        current.allow_repeated_events.retain(|stream| file.allow_repeated_events.contains(stream));
         if file.schema_registry.is_some() && file.schema_registry != current.schema_registry {
             current.schema_registry = None;
             self.former.insert(file.clone());

@@ -113,3 +113,19 @@ fn a_ledger_without_a_record_takes_no_registry_or_risk_from_whichever_node_is_fi
     }
     assert_eq!(record.current, LedgerSettings { schema_registry: None, ..files[1].clone() });
 }
+
+#[test]
+fn repeated_events_are_allowed_only_by_every_nodes_file_or_by_a_command() {
+    let allowing = LedgerSettings {
+        allow_repeated_events: ["transfers".into()].into(),
+        ..settings(100, "first", false)
+    };
+    let mut record = created();
+    for (node, is_allowed) in [("a", false), ("b", true)] {
+        record.note_file(node, &allowing, &NODES);
+        assert_eq!(record.current == allowing, is_allowed);
+    }
+    record.replace(settings(100, "first", false));
+    NODES.iter().for_each(|node| record.note_file(node, &allowing, &NODES));
+    assert!(record.current.allow_repeated_events.is_empty());
+}

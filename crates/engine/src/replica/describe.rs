@@ -42,6 +42,9 @@ impl Replica {
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
             lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             groups_used_percent: self.lanes.iter().map(|lane| lane.groups_used_percent()).sum(),
+            unsequenced: (self.lanes.iter())
+                .flat_map(|lane| lane.sequencer.intakes.produced.unsequenced.recent(context.now))
+                .collect(),
             unpublished_posted: self
                 .lanes
                 .iter()

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_protocol::topics::Sequences;
 use ledgerline_protocol::{Epoch, Message, NodeId, Partition};
@@ -16,11 +17,14 @@ impl Replica {
         for (partition, table) in sequences {
             let lane = self.shard.context.layout().lane_of(partition);
             if let Some(lane) = find(&mut self.lanes, lane) {
-                lane.sequencer
-                    .intakes
-                    .produced
-                    .sequences
-                    .insert(partition, (self.shard.context.done, table));
+                let context = &self.shard.context;
+                let time = lane.time();
+                let intake = &mut lane.sequencer.intakes.produced;
+                if let Some(last) = table.last_unsequenced() {
+                    let age = Duration::from_millis(time.0.saturating_sub(last.0));
+                    intake.unsequenced.note(partition.stream, age, context.now);
+                }
+                intake.sequences.insert(partition, (context.done, table));
             }
         }
         self

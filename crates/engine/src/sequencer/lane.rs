@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{Claim, Epoch, Inquiry, LaneId, LaneState, Layout, Post, Receipts};
@@ -62,6 +63,11 @@ impl Lane {
     /// The last epoch whose batch has been read.
     pub fn logged(&self) -> Epoch {
         self.head.epoch
+    }
+
+    /// The time of that batch.
+    pub fn time(&self) -> LedgerTime {
+        self.head.state.time
     }
 
     /// About how many keys of posted requests it remembers.

@@ -13,6 +13,7 @@ use ledgerline_protocol::{Epoch, LaneId, LaneState, NodeId, Partition, Position,
 
 use super::held::Held;
 use super::queues::{Queued, Queues};
+use super::unsequenced::Unsequenced;
 use crate::context::Context;
 use crate::schemas::gate::SchemaGate;
 use crate::sequencer::head::Head;
@@ -36,6 +37,7 @@ const LEAST_SHARED_BYTES: usize = 4096;
 pub(crate) struct ProducedIntake {
     /// Each table with the epoch that it was made or restored in.
     pub sequences: BTreeMap<Partition, (Epoch, Sequences)>,
+    pub unsequenced: Unsequenced,
     /// For the gateways, until the replica sends them.
     pub replies: BTreeMap<NodeId, Vec<ProduceReply>>,
     queues: Queues,
@@ -210,6 +212,9 @@ impl ProducedIntake {
                 let source = state.sources.iter().find(|source| source.partition == copy.partition);
                 let first = source.map_or(0, |source| source.results) + state.topics_shift;
                 table.leap_to(first, copy.stamp.producer, now.epoch);
+            }
+            if copy.stamp.producer.is_connection() {
+                self.unsequenced.note(copy.partition.stream, Duration::ZERO, context.now);
             }
             let verdict = match copy.is_put_off() {
                 true => Verdict::PutOff,

@@ -17,6 +17,7 @@ pub(crate) mod courier;
 mod held;
 pub(crate) mod intake;
 mod queues;
+pub(crate) mod unsequenced;
 
 use std::collections::BTreeMap;
 

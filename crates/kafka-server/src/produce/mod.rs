@@ -53,6 +53,12 @@ const EARLIER_PRODUCER: Failure = (
     "this producer's id is from an earlier ledger; start a new producer",
 );
 
+/// No client retries this error, or takes it for success.
+const NO_SEQUENCE: Failure = (
+    ResponseError::InvalidRecord,
+    "a retry could run these events twice; set enable.idempotence=true in the producer",
+);
+
 const NO_SCHEMA: &str = "the ledger waits for the schema registry";
 /// An earlier copy of the batch may have been taken, and this error leaves that open.
 const WITHDRAWN: Failure =
@@ -139,6 +145,18 @@ impl Producing {
             let checked =
                 SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
             let mut checked = checked.map_err(explain)?;
+            // With `acks=0` a client sends no batch again, and would not hear of a refusal.
+            if topic.needs_sequence && checked.sequence.is_none() && wants_answer {
+                if asker.broker.may_warn(Misuse::NoSequence) {
+                    tracing::warn!(
+                        stream = topic.stream,
+                        "a Kafka client is refused: {}. To accept that risk, list the stream in \
+                         `allow_repeated_events` under [topics], and run `settings apply`",
+                        NO_SEQUENCE.1
+                    );
+                }
+                return Err(NO_SEQUENCE);
+            }
             if topic.uses_registry {
                 schema_ids.check(&*asker.broker.ledger)?;
             }

@@ -112,6 +112,7 @@ impl MemoryLedger {
             name: name.into(),
             stream: name.trim_end_matches(".results").into(),
             is_source: number % 2 == 0,
+            needs_sequence: false,
             uses_registry: name == SOURCE,
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
         };

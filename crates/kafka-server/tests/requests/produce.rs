@@ -352,3 +352,20 @@ fn a_batch_is_refused_whole_if_it_could_decode_to_too_much_or_its_schema_has_lon
     assert_eq!(client.produce(SOURCE, 2, denied), Err(InvalidRecord));
     assert_eq!(rig.ledger.state.lock().batches, 1);
 }
+
+#[test]
+fn a_batch_without_a_sequence_is_refused_only_where_a_second_copy_would_do_harm() {
+    let rig = Rig::new();
+    rig.ledger.edit_cluster(|cluster| cluster.topics[0].needs_sequence = true);
+    let mut client = rig.connect(0);
+    let response = client.ask(9, &produce(SOURCE, 0, plain("refused")));
+    let answer = &response.responses[0].partition_responses[0];
+    assert_eq!(outcome(answer.error_code), Err(InvalidRecord));
+    assert!(answer.error_message.as_ref().unwrap().contains("enable.idempotence=true"));
+
+    assert_eq!(client.produce("refunds", 0, plain("harmless")), Ok(0));
+    assert_eq!(client.produce(SOURCE, 0, batch(&["numbered"], 0, Some((1, 0)))), Ok(0));
+    client.send(9, &produce(SOURCE, 0, plain("sent once")).with_acks(0));
+    client.next().unwrap();
+    assert_eq!(rig.ledger.values(0), ["numbered", "sent once"]);
+}

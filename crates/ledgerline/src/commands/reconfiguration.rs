@@ -10,6 +10,7 @@ use futures::future::LocalBoxFuture;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::SqlFile;
+use ledgerline_release::Format;
 
 use crate::reconfiguration::{Activation, Change, Start, activate_version, apply_change};
 use crate::{Application, reconfiguration};
@@ -114,6 +115,15 @@ impl Deployment {
     #[inline(never)]
     pub fn run(self, version: Arc<Application>) -> LocalBoxFuture<'static, Result<()>> {
         Box::pin(async move {
+            // The last release could not compile that argument, and the ledger may still go back to it.
+            if version.streams().iter().any(|stream| stream.repeats_are_harmless) {
+                let store = CheckpointStore::open(&Config::load(&self.config)?.checkpoints)?;
+                anyhow::ensure!(
+                    store.for_a_long_command().recorded_format().await? >= Format::NINTH,
+                    "nothing is deployed, because `repeats_are_harmless` needs `upgrade finish` first. \
+                     Until then, list the stream in `allow_repeated_events` under [topics]"
+                );
+            }
             self.checks.activate(&version, None, &self.config).await?;
             super::local::note_sql(&self.config, SqlFile::of(&version))
         })

@@ -77,6 +77,11 @@ impl Pages {
         self.by_last_use.first().copied()
     }
 
+    /// When each producer was last used.
+    pub fn last_uses(&self) -> impl Iterator<Item = (LedgerTime, ProducerId)> {
+        self.entries().map(last_use_in)
+    }
+
     pub fn get(&self, id: ProducerId) -> Option<Producer> {
         let (_, page) = self.pages.range(..=id).next_back()?;
         entries(&page.bytes).find(|entry| id_in(entry) == id).map(producer_in)

@@ -69,6 +69,11 @@ impl ProducerId {
         ProducerId { birth, serial: random | 1 << 63 }
     }
 
+    /// Whether it is such a connection.
+    pub fn is_connection(self) -> bool {
+        self.serial >> 63 == 1
+    }
+
     pub(super) fn encode(self, out: &mut Vec<u8>) {
         out.put_number(self.birth.0);
         out.put_number(self.serial);

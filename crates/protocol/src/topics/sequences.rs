@@ -21,6 +21,8 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use ledgerline_api::erased::LedgerTime;
+
 use super::Sample;
 use super::pages::{Pages, Producer, Remembered};
 use super::producer::{LAST_SEQUENCE, Moment, ProducerId, Stamp, Verdict, distance};
@@ -145,6 +147,11 @@ impl Sequences {
     /// About what those take.
     pub fn memory_bytes(&self) -> usize {
         self.producers.memory_bytes()
+    }
+
+    /// When it last had a batch that its client had not numbered, if it remembers one.
+    pub fn last_unsequenced(&self) -> Option<LedgerTime> {
+        self.producers.last_uses().filter(|(_, id)| id.is_connection()).map(|(time, _)| time).max()
     }
 
     /// Judges the next batch of the order log, and numbers its records if they count.

@@ -8,6 +8,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_engine::Input;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{GroupAnswer, GroupCall, GroupRequest};
+use ledgerline_release::Format;
 use ledgerline_support::Bulletins;
 use tokio::time::timeout;
 
@@ -24,6 +25,8 @@ pub(crate) struct Standing {
     /// That of the next configuration, once it is approved.
     pub successor: Option<Arc<Identity>>,
     pub application: Arc<Application>,
+    /// The ledger's, as far as this node has seen.
+    pub format: Format,
     pub bulletins: Bulletins,
     pub has_caught_up: bool,
     /// By this node itself, whatever it has heard of its peers' checkpoints.
@@ -44,6 +47,7 @@ impl Gateway {
                 .clone()
                 .filter(|next| next.configuration.number > running.configuration),
             application: running.application.clone(),
+            format: running.checkpoint_store.format(),
             bulletins: running.bulletins.clone(),
             has_caught_up: *self.has_caught_up.borrow(),
             done: self.topics.shown_through(),

@@ -49,6 +49,7 @@ pub use self::posts::WaitingClients;
 use self::stored::StoredAnswers;
 use self::tickets::Tickets;
 pub use self::window::{Permit, Window, WindowReport};
+use crate::listener::idempotence;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
@@ -503,6 +504,10 @@ impl Gateway {
             for output in standing.identity.layout.live_outputs() {
                 let count = engine.emitted.get(&output.id).copied().unwrap_or(0);
                 status.output_records.insert(output.name.clone(), count);
+            }
+            if let Some(settings) = &*self.settings.lock() {
+                let Standing { application, format, .. } = &standing;
+                status.alerts.extend(idempotence::alerts(engine, application, settings, *format));
             }
         }
         status.problems.extend(status.engine.as_ref().and_then(stall));

@@ -4,6 +4,7 @@
 //! calls, `presence` decides which nodes are up, and `view` turns that into metadata. It has threads
 //! of its own, so that checking clients' batches never delays the mesh or the order log.
 
+pub(crate) mod idempotence;
 mod ledger;
 mod presence;
 mod view;

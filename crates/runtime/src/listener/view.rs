@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{Config, LedgerSettings, NodeConfig};
 use ledgerline_kafka_server::{Broker, Cluster, Ledger, Marks, Node, Openness, Topic};
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, NodeId, Partition, StreamTopic};
+use ledgerline_release::Format;
 use ledgerline_support::Beat;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::idempotence;
 use super::ledger::NodeLedger;
 use super::presence::{Presence, Sight, tick};
 use crate::gateway::{Gateway, Standing};
@@ -34,7 +36,8 @@ pub(super) struct View {
 
 #[derive(PartialEq)]
 struct Facts {
-    retention_seconds: u64,
+    settings: LedgerSettings,
+    format: Format,
     configuration: u32,
     history: u32,
     /// For each node, in the order of their ids.
@@ -118,7 +121,8 @@ impl View {
         let settings = self.gateway.settings.lock().clone();
         let settings = settings.unwrap_or_else(|| self.config.ledger_settings());
         let facts = Facts {
-            retention_seconds: settings.retention_seconds,
+            settings,
+            format: standing.format,
             may_be_missed: presence.may_be_missed(),
             lists_all: is_last || presence.may_be_cut_off(),
             successor: self.successor(standing).map(|next| next.configuration.number),
@@ -188,9 +192,9 @@ impl View {
             may_be_missed: facts.may_be_missed,
             lingering: unlisted(&facts.may_owe_answers),
             unsettled: unlisted(&facts.are_unsettled),
-            topics: self.topics(standing, &numbers),
+            topics: self.topics(standing, facts, &numbers),
             history: facts.history,
-            retention: Duration::from_secs(facts.retention_seconds),
+            retention: Duration::from_secs(facts.settings.retention_seconds),
         }
     }
 
@@ -198,6 +202,7 @@ impl View {
     fn topics(
         &self,
         Standing { identity, application, .. }: &Standing,
+        facts: &Facts,
         numbers: &[u16],
     ) -> Vec<Topic> {
         let layout = &identity.layout;
@@ -223,6 +228,7 @@ impl View {
                 name: names[&StreamTopic::Source(id)].clone(),
                 stream: stream.clone(),
                 is_source: true,
+                needs_sequence: idempotence::is_required(schema, &facts.settings, facts.format),
                 uses_registry: layout.uses_registry(id),
                 replicas: replicas(source, schema.partitions),
             };
@@ -235,6 +241,7 @@ impl View {
                     name,
                     stream: stream.clone(),
                     is_source: false,
+                    needs_sequence: false,
                     uses_registry: false,
                     replicas,
                 })
@@ -251,6 +258,7 @@ impl View {
                 stream: name.clone(),
                 name,
                 is_source: false,
+                needs_sequence: false,
                 uses_registry: false,
                 replicas: replicas(first, output.partitions),
             }));

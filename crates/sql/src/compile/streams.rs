@@ -7,7 +7,9 @@ use pg_query::{Node, NodeEnum};
 
 use super::calls::{arguments_by_name, required};
 use super::scope::Typed;
-use super::syntax::{integer_literal, interval_literal, interval_micros, string_literal, words};
+use super::syntax::{
+    integer_literal, interval_literal, interval_micros, literal, string_literal, words,
+};
 use super::{Catalog, known};
 use crate::code::{Expr, Width};
 use crate::diagnostic::{Compiled, mistake, refuse};
@@ -28,6 +30,14 @@ fn count(argument: Option<&Node>, name: &str) -> Compiled<u32> {
     count
         .map(i32::cast_unsigned)
         .ok_or_else(|| mistake!(WrongType, "make {name} a positive integer"))
+}
+
+fn flag(argument: Option<&Node>, name: &str) -> Compiled<bool> {
+    match argument.map(literal) {
+        None => Ok(false),
+        Some(Some(pg::a_const::Val::Boolval(value))) => Ok(value.boolval),
+        Some(_) => refuse!(WrongType, "make {name} true or false"),
+    }
 }
 
 fn window(argument: Option<&Node>) -> Compiled<Option<Duration>> {
@@ -64,7 +74,9 @@ impl Catalog {
     pub(super) fn declare(&mut self, call: &pg::FuncCall) -> Compiled<()> {
         let path = words(&call.funcname)?;
         let names: &[_] = match path[..] {
-            ["ledgerline", "stream"] => &["name", "partitions", "once_per_id"],
+            ["ledgerline", "stream"] => {
+                &["name", "partitions", "once_per_id", "repeats_are_harmless"]
+            }
             ["ledgerline", "output"] => &["name", "partitions"],
             ["ledgerline", "ordered"] => &["name", "parent_columns"],
             _ => refuse!(
@@ -77,7 +89,8 @@ impl Catalog {
             .ok_or_else(|| mistake!(WrongType, "write the name as a string"))?;
         let count = count(arguments[1], names[1])?;
         if path[1] == "stream" {
-            return self.declare_stream(name, count, window(arguments[2])?);
+            let repeats_are_harmless = flag(arguments[3], names[3])?;
+            return self.declare_stream(name, count, window(arguments[2])?, repeats_are_harmless);
         }
         let table = self.table(name)?;
         let table = &mut self.program.tables[table];
@@ -107,6 +120,7 @@ impl Catalog {
         name: &str,
         partitions: u32,
         once_per_id: Option<Duration>,
+        repeats_are_harmless: bool,
     ) -> Compiled<()> {
         let Some(signature) =
             self.routines.get(name).filter(|signature| signature.result.is_none())
@@ -120,6 +134,7 @@ impl Catalog {
             name: name.into(),
             partitions,
             once_per_id,
+            repeats_are_harmless,
             has_timers: false,
             inputs: Vec::new(),
             outputs: Vec::new(),

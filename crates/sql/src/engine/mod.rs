@@ -165,6 +165,9 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
         let logic = Arc::new(SqlLogic { linked, stream, flat });
         let schema = StreamSchema::with_logic(&stream.name, stream.partitions, &members, logic);
         builder = builder.erased_stream(schema);
+        if stream.repeats_are_harmless {
+            builder = builder.repeats_are_harmless(&stream.name);
+        }
     }
     for table in numbered(&outputs, program.tables.iter().map(|each| (each.row.name.clone(), each)))
     {

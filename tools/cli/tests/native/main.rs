@@ -4,6 +4,7 @@ mod access;
 mod contract;
 mod faults;
 mod groups;
+mod idempotence;
 #[path = "../../../../crates/kafka-server/tests/clients/librdkafka.rs"]
 mod librdkafka;
 mod moving;

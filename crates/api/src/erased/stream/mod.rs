@@ -35,6 +35,8 @@ pub struct StreamSchema {
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
+    /// Whether its application [says so](crate::ApplicationBuilder::repeats_are_harmless).
+    pub repeats_are_harmless: bool,
     /// Those of its application.
     pub(crate) outputs: Vec<OutputSchema>,
     /// Whether its application has any.
@@ -60,6 +62,7 @@ impl StreamSchema {
             catches_overflow: true,
             can_have_ids: true,
             outcomes: None,
+            repeats_are_harmless: false,
             outputs: Vec::new(),
             has_indexes: false,
             read_members: ReadMembers::named(members),
@@ -80,6 +83,12 @@ impl StreamSchema {
     /// Its table of outcomes, if it runs each id [once](crate::ApplicationBuilder::once_per_id).
     pub fn outcomes(&self) -> Option<Outcomes> {
         self.outcomes
+    }
+
+    /// Whether it runs each id once, or [says](crate::ApplicationBuilder::repeats_are_harmless) that a
+    /// second copy of an event does no harm.
+    pub fn tolerates_repeats(&self) -> bool {
+        self.outcomes.is_some() || self.repeats_are_harmless
     }
 
     /// Whether its events may be [parsed ahead](crate::ApplicationBuilder::parse_ahead).

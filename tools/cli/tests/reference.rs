@@ -193,7 +193,7 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
         None => ", required".into(),
     };
     let kind = match wrapper.as_str() {
-        "Vec" | "Option<Vec>" => format!("list of {kind}"),
+        "Vec" | "Option<Vec>" | "BTreeSet" => format!("list of {kind}"),
         "BTreeMap" => format!("table of {kind}"),
         _ => kind.into(),
     };

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use crate::sql::{Bank, Process, serve};
 use crate::stage::{CONFIG, Site, wait_until};
 
 /// A stream whose events are counted in a table of its own.
@@ -20,12 +21,12 @@ fn stream(name: &str, arguments: &str) -> String {
     )
 }
 
-/// A site without starting tables.
-fn site() -> Site {
-    let site = Site::new();
-    fs::remove_file(site.path("tables")).unwrap();
-    fs::create_dir(site.path("tables")).unwrap();
-    site
+/// Serves the site's embedded ledger, and returns once it takes Kafka clients.
+fn serve_topics(site: &Site, file: &str) -> (Process, Bank) {
+    let topics = format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1));
+    let served = serve(site, 0, &format!("{file} --dir ledger {topics}"));
+    wait_until("its Kafka port is open", || site.kcat("-L", "").0);
+    served
 }
 
 fn takes(site: &Site, stream: &str, flags: &str) -> bool {
@@ -42,14 +43,14 @@ fn allow_repeats(site: &Site, streams: &str) {
 
 #[test]
 fn a_new_ledger_takes_them_only_where_a_copy_is_harmless_or_allowed() {
-    let mut site = site();
+    let site = Site::new();
     let streams = [
         stream("tip", ""),
         stream("once", ", once_per_id => '1 hour'"),
         stream("harmless", ", repeats_are_harmless => true"),
     ];
     fs::write(site.path("tips.sql"), streams.concat()).unwrap();
-    site.serve(&format!("tips.sql --kafka-listen 127.0.0.1:{}", site.ports.port(1)));
+    let _served = serve_topics(&site, "tips.sql");
     assert!(takes(&site, "once", "") && takes(&site, "harmless", ""));
     assert!(!takes(&site, "tip", ""));
     assert!(takes(&site, "tip", "-X enable.idempotence=true"));
@@ -61,15 +62,14 @@ fn a_new_ledger_takes_them_only_where_a_copy_is_harmless_or_allowed() {
 
 #[test]
 fn an_old_ledger_takes_them_and_its_upgrade_waits_until_they_are_allowed() {
-    let mut site = site();
+    let site = Site::new();
     let archive = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../checks/old-ledgers/archives/8be6bd15-sql-embedded-stopped.tar.xz");
     let unpacked = Command::new("tar").arg("xf").arg(archive).current_dir(&site.root).status();
     assert!(unpacked.unwrap().success());
     // Its backup's follower is gone for good.
     fs::remove_dir_all(site.path("ledger/checkpoints/backups/reports")).unwrap();
-    let topics = format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1));
-    site.serve(&topics);
+    let (process, ledger) = serve_topics(&site, "");
     let deploy = |site: &Site, arguments| {
         fs::write(site.path("next.sql"), site.read("pay.sql") + &stream("tip", arguments)).unwrap();
         site.run(&format!("deploy next.sql --config {CONFIG}"))
@@ -80,9 +80,9 @@ fn an_old_ledger_takes_them_and_its_upgrade_waits_until_they_are_allowed() {
     wait_until("the new stream takes an event", || takes(&site, "tip", ""));
 
     // The next process finds that batch only in a checkpoint.
-    let ledger = crate::sql::Bank::at(format!("127.0.0.1:{}", site.ports.port(0)));
     ledger.request("/v1/checkpoints", Some(serde_json::json!({}))).unwrap();
-    site.serve(&topics);
+    drop(process);
+    let (_process, ledger) = serve_topics(&site, "");
     let finish = || site.run(&format!("upgrade finish --config {CONFIG}"));
     wait_until("only the producer holds the upgrade up", || {
         finish().unwrap_err().contains("`tip` has lately had events from a producer without")

@@ -42,6 +42,12 @@ pub(super) enum Kind {
     Internal,
 }
 
+impl Error {
+    pub fn is_not_found(&self) -> bool {
+        matches!(self.error, Kind::NotFound)
+    }
+}
+
 impl Kind {
     pub fn because(self, message: impl Into<String>) -> Error {
         Error { error: self, message: message.into(), expired: None }

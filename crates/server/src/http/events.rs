@@ -11,6 +11,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_runtime::gateway::{Failure, Permit, Submission};
 use tokio::time::timeout;
@@ -20,6 +21,7 @@ use super::admission::{Room, Unread};
 use super::batches::{lines_to_frames, split_frames, split_lines};
 use super::error::{Error, Kind};
 use super::idempotency::{Idempotency, fingerprint};
+use super::names::find_in_version;
 use super::pauses::Connection;
 use super::understood::check_content_type;
 use super::{Api, JSON, Shared, answer, metadata};
@@ -162,7 +164,7 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
         let refusal = "the node was paused, and this request may be an old one; send it again";
         return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
     };
-    let stream = find_stream(api, stream).await?;
+    let stream = find_in_version(api, |application| stream_named(application, stream)).await?;
     let Idempotency { key, sent_ms } = Idempotency::read(&head.headers)?;
     check_content_type(&head.headers, &body)?;
     let (content_type, mut ranges) = match route {
@@ -226,8 +228,7 @@ async fn receive(api: &Api, body: Unread, place: &mut Permit) -> Result<(Bytes, 
     receiving.await
 }
 
-pub(super) async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
-    let application = api.gateway.application().await?;
+pub(super) fn stream_named(application: &Application, name: &str) -> Result<StreamId, Error> {
     application.stream_named(name).ok_or_else(|| {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
         Kind::NotFound.because(format!("there is no stream `{name}`; try {}", names.join(", ")))

@@ -11,6 +11,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::error::{Error, Kind};
+use super::names::find_in_version;
 use super::pages::{Query, bad, cursor_after, decode};
 use super::rows::{ROW_BYTES, write_row};
 use super::{Api, JSON, Shared, answer};
@@ -51,7 +52,8 @@ pub(super) async fn find_rows(
 ) -> Result<Response, Error> {
     let (Path(name), mut room) = (name?, api.reads.enter()?);
     let query = Query(uri.query().unwrap_or_default());
-    let prefix = prefix_of(&query, find_index(&*api.gateway.application().await?, &name)?)?;
+    let prefix =
+        find_in_version(&api, |version| prefix_of(&query, find_index(version, &name)?)).await?;
     let mut scan = query.scan_under(&prefix)?;
     query.continue_scan(&mut scan, &prefix)?;
     room.grow(scan.most_rows * ROW_BYTES)?;

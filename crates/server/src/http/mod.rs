@@ -15,6 +15,7 @@ mod floods;
 mod idempotency;
 mod indexes;
 mod metadata;
+mod names;
 mod operations;
 mod outcomes;
 mod outputs;

@@ -3,9 +3,11 @@
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
+use ledgerline_api::Application;
 
 use super::error::{Error, Kind};
-use super::events::find_stream;
+use super::events::stream_named;
+use super::names::find_in_version;
 use super::{JSON, Shared, answer};
 
 /// The room reserved for an outcome.
@@ -31,13 +33,15 @@ pub(super) async fn read_outcome(
 ) -> Result<Response, Error> {
     let Path((name, id)) = path?;
     let mut room = api.reads.enter()?;
-    let stream = find_stream(&api, &name).await?;
-    let application = api.gateway.application().await?;
-    let outcomes = application.streams()[usize::from(stream.0)].outcomes().ok_or_else(|| {
-        Kind::NotFound.because(format!(
-            "stream `{name}` keeps no outcomes; the application must call `once_per_id` for it"
-        ))
-    })?;
+    let find_outcomes = |application: &Application| {
+        let stream = stream_named(application, &name)?;
+        application.streams()[usize::from(stream.0)].outcomes().ok_or_else(|| {
+            Kind::NotFound.because(format!(
+                "stream `{name}` keeps no outcomes; the application must call `once_per_id` for it"
+            ))
+        })
+    };
+    let outcomes = find_in_version(&api, find_outcomes).await?;
     let unknown = || {
         Kind::UnknownId.because(format!(
             "no event of `{name}` has run under this id, or its outcome has expired. One that is \

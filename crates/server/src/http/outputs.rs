@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::connections::Use;
 use super::error::{Error, Kind};
+use super::names::catch_up;
 use super::{JSON, Shared, answer};
 
 const USUAL_RECORDS: usize = 1000;
@@ -136,7 +137,13 @@ pub(super) async fn read_records(
         )));
     }
     let mut room = api.reads.enter()?;
-    let id = find_output(&api.gateway.outputs().await?, &name, index)?;
+    let id = match find_output(&api.gateway.outputs().await?, &name, index) {
+        Ok(id) => id,
+        Err(_) => {
+            catch_up(&api).await?;
+            find_output(&api.gateway.outputs().await?, &name, index)?
+        }
+    };
     let (partition, wait) = (id.partition(index), Duration::from_millis(wait_ms));
     let allowance = api.reads.allow(&mut room, 0);
 

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::error::{Error, Kind};
+use super::names::find_in_version;
 use super::rows::{ROW_BYTES, find_table, write_row};
 use super::{JSON, Shared, answer};
 
@@ -55,8 +56,9 @@ pub(super) async fn read_page(
     uri: Uri,
 ) -> Result<Response, Error> {
     let mut room = api.reads.enter()?;
-    let application = &api.gateway.application().await?;
-    let scan = Query(uri.query().unwrap_or_default()).scan(find_table(application, &table?.0)?)?;
+    let Path(table) = table?;
+    let query = Query(uri.query().unwrap_or_default());
+    let scan = find_in_version(&api, |version| query.scan(find_table(version, &table)?)).await?;
     room.grow(scan.most_rows * ROW_BYTES)?;
     let Page { epoch, rows, has_more } = &api.gateway.scan(&scan).await?;
     // The scan may have run in a later version, whose rows have more columns.

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 
 use super::admission::Unread;
 use super::error::{Error, Kind};
+use super::names::find_in_version;
 use super::{JSON, Shared, answer};
 
 /// The room reserved for each row asked for.
@@ -81,13 +82,14 @@ pub(super) async fn read_row(
 ) -> Result<Response, Error> {
     let Path(RowPath { table, key }) = path?;
     let mut room = api.reads.enter()?;
-    let application = &api.gateway.application().await?;
     let absent = || format!("{table} has no row `{key}`");
-    let table = find_table(application, &table)?;
-    let columns = split_key(uri.path().rsplit('/').next().unwrap_or_default(), table)?;
-    let keys = [table
-        .key_from_json(&columns.into())
-        .map_err(|error| Kind::NotFound.because(format!("{}: {error}", absent())))?];
+    let stored_key = |application: &Application| {
+        let table = find_table(application, &table)?;
+        let columns = split_key(uri.path().rsplit('/').next().unwrap_or_default(), table)?;
+        let key = table.key_from_json(&columns.into());
+        key.map_err(|error| Kind::NotFound.because(format!("{}: {error}", absent())))
+    };
+    let keys = [find_in_version(&api, stored_key).await?];
     let found = api.gateway.read_one(&keys[0]).await?;
     let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent()))?;
     let mut json = Vec::new();
@@ -112,8 +114,7 @@ pub(super) async fn read_row(
 pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response, Error> {
     let (body, mut room) = api.reads.receive(Unread::new(body).of_at_most(MAX_READ_BYTES)).await?;
     room.grow(body.len() * PARSED_JSON_FACTOR)?;
-    let application = &api.gateway.application().await?;
-    let keys = parse_keys(application, &body)?;
+    let keys = find_in_version(&api, |application| parse_keys(application, &body)).await?;
     room.grow(keys.len() * ROW_BYTES)?;
     let found = api.gateway.read(&keys).await?;
     let application = &api.gateway.application().await?;

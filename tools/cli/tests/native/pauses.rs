@@ -8,7 +8,7 @@ use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_kafka::{BatchWriter, Compression, ProducerSequence};
 use rustix::process::Signal;
 
-use crate::stage::{Site, wait_until};
+use crate::stage::{PATIENCE, Site, json, wait_until};
 
 /// Produce in version 3, with acks=all, to partition 0 of `payments`.
 const HEAD: &[u8] =
@@ -62,4 +62,43 @@ fn batches_that_lay_in_a_paused_nodes_sockets_do_not_run() {
         is_answered(&socket)
     });
     assert_eq!(site.kcat("-C -t payments -p 0 -e", "").1, ["before", "after"]);
+}
+
+/// It cannot know whether the other nodes have switched to a version that has the name.
+#[test]
+fn a_node_that_cannot_reach_the_ledger_denies_no_name() {
+    let site = Site::cluster("--shards 1 --replicas 1");
+    let url = format!("http://{}/v1", site.config().nodes[0].http);
+    let http = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
+    let requests = [
+        ("tables/new/rows/1", None),
+        ("tables/new/rows?prefix=1", None),
+        ("indexes/new/rows?value=1", None),
+        ("outputs/new/partitions/0/records", None),
+        ("streams/new/outcomes/1", None),
+        ("streams/payments/outcomes/1", None),
+        ("streams/new/events", Some("{}")),
+        ("reads", Some(r#"{"rows":[{"table":"new","key":1}]}"#)),
+    ];
+    let status = |(path, body): (&str, Option<&'static str>)| {
+        let url = format!("{url}/{path}");
+        let request = body.map_or_else(|| http.get(&url), |body| http.post(&url).body(body));
+        request.send().unwrap().status().as_u16()
+    };
+    let statuses = || {
+        std::thread::scope(|scope| {
+            let asking = requests.map(|request| scope.spawn(move || status(request)));
+            asking.map(|thread| thread.join().unwrap())
+        })
+    };
+    assert_eq!(statuses(), [404; 8]);
+    let listing = json(&site.read("ledger/cluster.json"));
+    for process in listing["processes"].as_array().unwrap() {
+        if site.config().log_servers.iter().any(|server| process["name"] == *server.name) {
+            let pid = process["pid"].as_u64().unwrap() as u32;
+            assert!(ledgerline_local::rig::signal(pid, Signal::KILL));
+        }
+    }
+    wait_until("the log servers have ended", || status(("tables/wallets/rows/1", None)) == 503);
+    assert_eq!(statuses(), [503; 8]);
 }

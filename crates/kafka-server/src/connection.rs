@@ -47,6 +47,9 @@ pub struct Connection {
     /// Whether it has so much of the room for produce requests that the rest is left to others.
     has_had_its_share: bool,
     is_closing: bool,
+    /// How many responses come before the first to a request that is no greeting, once there is such a request.
+    greetings_unanswered: Option<usize>,
+    has_served: bool,
     /// Whether it has asked what only a consumer or an idempotent producer asks.
     is_safe_to_move: bool,
     software: Software,
@@ -85,6 +88,8 @@ impl Connection {
             unanswered_bytes: 0,
             has_had_its_share: false,
             is_closing: false,
+            greetings_unanswered: None,
+            has_served: false,
             is_safe_to_move: false,
             software: Software::Other,
             broker,
@@ -123,6 +128,11 @@ impl Connection {
     /// Whether the client has yet to hear what became of a batch.
     pub fn owes_verdicts(&self) -> bool {
         self.unanswered.iter().any(|(pending, _)| matches!(pending, Pending::Produce(_)))
+    }
+
+    /// Whether the client has had a response to anything but its greetings.
+    pub(crate) fn has_served(&self) -> bool {
+        self.has_served
     }
 
     /// Whether the client has sent a batch without a sequence.
@@ -184,6 +194,8 @@ impl Connection {
             drop(room);
             self.has_had_its_share &= self.is_crowding();
         }
+        self.has_served |= self.greetings_unanswered == Some(0);
+        self.greetings_unanswered = self.greetings_unanswered.map(|count| count.saturating_sub(1));
         self.is_closing |= response.is_err();
         Poll::Ready(response)
     }
@@ -236,6 +248,7 @@ impl Connection {
 
     fn dispatch(&mut self, call: Call, mut body: Body) -> Result<Pending, Close> {
         let grant = self.grant().ok_or(Close::Unauthenticated)?.clone();
+        self.greetings_unanswered.get_or_insert(self.unanswered.len());
         self.is_safe_to_move |= matches!(
             call.key,
             ApiKey::InitProducerId

@@ -17,9 +17,9 @@ use std::time::Duration;
 use futures::future::{BoxFuture, poll_fn};
 use futures::{FutureExt, StreamExt};
 use ledgerline_config::LONGEST_PAUSE;
+use ledgerline_security::Acceptor;
 use ledgerline_security::pauses::Pauses;
 use ledgerline_security::resources::share_of_files;
-use ledgerline_security::{Acceptor, split};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -31,7 +31,8 @@ use crate::newcomers::{
     Crowd, IDLE_PATIENCE, IDLE_WHEN_CROWDED, STRANGER_PATIENCE, accept, seats_for_strangers,
 };
 use crate::transfer::{
-    BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, frames_from, read_frame,
+    BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, Unanswered, frames_from,
+    read_frame,
 };
 use crate::{Broker, Clock, Close, Connection, Openness};
 
@@ -107,7 +108,11 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) ->
     drop(timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await?);
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
-    let (reader, mut writer) = split(port.acceptor.secure(socket).await?);
+    // A client that has logged in takes no close for a mistake in its settings.
+    let unanswered =
+        port.broker.settings.tokens.is_none().then(|| Unanswered::of(&socket)).flatten();
+    // Dropping one of these halves ends nothing, so no orderly close comes before a reset.
+    let (reader, mut writer) = tokio::io::split(port.acceptor.secure(socket).await?);
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
     let mut connection = Connection::new(port.broker.clone(), [from, reached]);
     let spare_places = connection.is_logged_in().then(|| port.spare_places()).flatten();
@@ -133,7 +138,9 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) ->
     };
     tokio::spawn(port.closing.clone().run_until_cancelled_owned(async move {
         port.broker.connections.fetch_add(1, Relaxed);
-        if let Err(error) = converse(&port, &mut connection, pauses, reader, writer).await {
+        if let Err(error) =
+            converse(&port, &mut connection, pauses, (reader, writer), unanswered).await
+        {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(Close::Unencodable(_)) => tracing::error!(%from, "{error}"),
                 _ => tracing::debug!(%from, "a Kafka client's connection has ended: {error}"),
@@ -169,8 +176,8 @@ async fn converse(
     port: &Port,
     connection: &mut Connection,
     earlier_pauses: u64,
-    reader: impl AsyncRead + Unpin,
-    writer: impl AsyncWrite + Unpin,
+    (reader, writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+    mut unanswered: Option<Unanswered>,
 ) -> io::Result<()> {
     let admit = connection.admission();
     let mut requests = pin!(frames_from(reader, admit));
@@ -203,6 +210,7 @@ async fn converse(
             }
             response = poll_fn(|it| connection.poll_response(it)), if outbox.has_room() => {
                 used = Instant::now();
+                unanswered.take_if(|_| connection.has_served());
                 match response {
                     Ok(response) => outbox.push(response.bytes, response.room, used),
                     Err(close) => {
@@ -224,6 +232,10 @@ async fn converse(
                 crowded = Box::pin(port.crowd.next_sweep());
             }
         }
+    }
+    if let Some(socket) = unanswered.filter(|_| !connection.owes_verdicts()) {
+        socket.reset();
+        return Ok(());
     }
     // A producer without idempotence would send an unanswered batch again, and it would run twice.
     if connection.lacks_idempotence() {

@@ -2,12 +2,14 @@
 //! moves, so a peer that is too slow loses its connection.
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::BoxFuture;
 use futures::{Stream, StreamExt, stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, timeout};
 
 use crate::{Close, Room};
@@ -149,5 +151,22 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
         // Closing a socket with unread bytes resets it, and its peer then loses those responses.
         while let Some(Ok(_)) = requests.next().await {}
         Ok(())
+    }
+}
+
+/// A second handle of a socket whose client has had no answer but to its greetings.
+///
+/// franz-go retries a reset for ever. If its first request is met by an orderly close, it takes that for a
+/// mistake in its settings, and fails every event.
+pub(crate) struct Unanswered(OwnedFd);
+
+impl Unanswered {
+    pub fn of(socket: &TcpStream) -> Option<Unanswered> {
+        socket.as_fd().try_clone_to_owned().ok().map(Unanswered)
+    }
+
+    /// Has the connection reset when it closes.
+    pub fn reset(self) {
+        _ = TcpSocket::from_std_stream(self.0.into()).set_zero_linger();
     }
 }

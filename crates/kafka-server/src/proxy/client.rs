@@ -6,7 +6,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -14,7 +13,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use ledgerline_security::Socket;
 use tokio::io::{BufReader, WriteHalf};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::Proxy;
@@ -22,7 +21,8 @@ use super::session::Session;
 use crate::memory::{Allowance, Share, admit_stranger};
 use crate::newcomers::{IDLE_PATIENCE, IDLE_WHEN_CROWDED};
 use crate::transfer::{
-    BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, frames_from, read_frame,
+    BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, Unanswered, frames_from,
+    read_frame,
 };
 use crate::wire::text;
 use crate::{Close, Response, Room};
@@ -31,17 +31,12 @@ use crate::{Close, Response, Room};
 const ROOM_BYTES: usize = 16 << 20;
 const LEAST_REQUEST_BYTES: usize = 4 << 10;
 
-/// A second handle of a socket, which has that reset when it closes.
-///
-/// franz-go retries a reset for ever. If its first request after the greetings is met by an orderly close,
-/// it takes that for a mistake in its settings, and fails every event.
-struct Reset(Option<OwnedFd>);
+/// Resets the connection however it ends, also if its stranger is unseated.
+struct Reset(Option<Unanswered>);
 
 impl Drop for Reset {
     fn drop(&mut self) {
-        if let Some(socket) = self.0.take() {
-            _ = TcpSocket::from_std_stream(socket.into()).set_zero_linger();
-        }
+        self.0.take().into_iter().for_each(Unanswered::reset);
     }
 }
 
@@ -63,7 +58,7 @@ pub(super) async fn greet(
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     let host = text(proxy.settings.host.clone().unwrap_or_else(|| reached.to_string()));
-    let reset = Reset(socket.as_fd().try_clone_to_owned().ok());
+    let reset = Reset(Unanswered::of(&socket));
     let (reader, writer) = tokio::io::split(proxy.settings.acceptor.secure(socket).await?);
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
     let mut client = Client {

@@ -203,6 +203,25 @@ fn a_node_that_is_behind_answers_a_producer_without_idempotence_before_it_hangs_
 }
 
 #[test]
+fn a_node_that_parts_resets_a_connection_whose_first_request_it_leaves_unanswered() {
+    let stage = Stage::start();
+    stage.is_stalled.store(true, Relaxed);
+    let [mut newcomer, mut greeted, mut served] = [(); 3].map(|()| connect(&stage));
+    for socket in [&newcomer, &greeted, &served] {
+        exchange(socket, API_VERSIONS).unwrap();
+    }
+    // Metadata of no topic, and InitProducerId.
+    exchange(&served, b"\0\x03\0\x01\0\0\0\x01\0\0\0\0\0\0").unwrap();
+    newcomer.write_all(&sized(b"\0\x16\0\0\0\0\0\x01\0\0\xff\xff\0\0\0\0")).unwrap();
+    wait_until("it waits for its id", || stage.ledger.uncommitted() > 0);
+    stage.brokers[0].set_openness(Openness::Behind);
+    for socket in [&mut newcomer, &mut greeted] {
+        assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+    assert_eq!(served.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
 fn a_consumer_that_stops_reading_gives_its_room_up_to_one_that_waits() {
     // One batch takes all the room for responses.
     let stage = Stage::with(Acceptor::default(), |settings| settings.memory_bytes = 4 << 20);

@@ -14,7 +14,7 @@ use crate::{Cluster, Topic};
 
 const MECHANISM: &str = "PLAIN";
 /// Also the limit on the other names that a group keeps.
-pub(crate) const MOST_NAME_BYTES: usize = 255;
+pub(crate) const MOST_NAME_BYTES: usize = ledgerline_protocol::topics::MOST_GROUP_NAME_BYTES;
 
 /// Says what a token allows now, if it is one.
 pub type Gatekeeper = Arc<dyn Fn(&[u8]) -> Option<Grant> + Send + Sync>;

@@ -6,6 +6,7 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::topics::GroupVerdict::{Fenced, Full, Written};
 use ledgerline_protocol::topics::*;
 use ledgerline_protocol::{Checkpoint, Epoch, Layout};
+use ledgerline_release::Format;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -15,9 +16,19 @@ struct Lane {
     epoch: Epoch,
     time: LedgerTime,
     writes: u64,
+    is_before_upgrade: bool,
 }
 
 impl Lane {
+    fn format(&self) -> Format {
+        if self.is_before_upgrade { Format::FIRST } else { Format::NINTH }
+    }
+
+    fn delete(&mut self, group: &str) {
+        let deletion = self.edited(group, |write| write.removal = Some(Removal::Group));
+        assert_eq!(self.order(&deletion), Written);
+    }
+
     /// A commit that is first sent now.
     fn commit(&mut self, group: &str, offset: i64, note_bytes: usize) -> GroupRequest {
         let committed = Committed { offset, leader_epoch: -1, metadata: "x".repeat(note_bytes) };
@@ -29,7 +40,7 @@ impl Lane {
 
     fn order(&mut self, request: &GroupRequest) -> GroupVerdict {
         self.epoch = self.epoch.next();
-        match self.groups.handle(request, (self.epoch, self.time)) {
+        match self.groups.handle(request, (self.epoch, self.time), self.format()) {
             GroupAnswer::Write(verdict) => verdict,
             other => panic!("{other:?}"),
         }
@@ -48,14 +59,22 @@ impl Lane {
     }
 
     fn epochs(&mut self, group: &str) -> GroupEpochs {
-        match self.groups.handle(&GroupRequest::Read(group.into()), (self.epoch, self.time)) {
+        match self.groups.handle(
+            &GroupRequest::Read(group.into()),
+            (self.epoch, self.time),
+            self.format(),
+        ) {
             GroupAnswer::Read(_, epochs) => epochs,
             other => panic!("{other:?}"),
         }
     }
 
     fn offset(&mut self, group: &str) -> Option<i64> {
-        match self.groups.handle(&GroupRequest::Read(group.into()), (self.epoch, self.time)) {
+        match self.groups.handle(
+            &GroupRequest::Read(group.into()),
+            (self.epoch, self.time),
+            self.format(),
+        ) {
             GroupAnswer::Read(record, _) => record.offsets.values().next().map(|it| it.offset),
             other => panic!("{other:?}"),
         }
@@ -102,10 +121,40 @@ fn a_deletion_frees_its_room_and_late_copies_neither_undo_nor_repeat_it() {
     let deletion = lane.edited("job", |write| write.removal = Some(Removal::Group));
     assert_eq!([lane.order(&deletion), lane.order(&deletion)], [Written; 2]);
     assert_eq!((lane.order(&commit), lane.epochs("job").written), (Fenced, None));
-    let listed = lane.groups.handle(&GroupRequest::List, (lane.epoch, lane.time));
+    let listed = lane.groups.handle(&GroupRequest::List, (lane.epoch, lane.time), lane.format());
     assert_eq!((listed, lane.groups.used_percent()), (GroupAnswer::List(Vec::new()), 0));
     assert_eq!([lane.write("job", 2, 0), lane.order(&deletion)], [Written, Fenced]);
     assert_eq!(lane.offset("job"), Some(2));
+}
+
+#[test]
+fn a_deletion_fences_no_other_groups_first_write_once_the_upgrade_is_finished() {
+    for (is_before_upgrade, verdict) in [(true, Fenced), (false, Written)] {
+        let mut lane = Lane { is_before_upgrade, ..Lane::default() };
+        lane.write("old", 1, 0);
+        let first = lane.commit("new", 1, 0);
+        lane.delete("old");
+        assert_eq!(lane.order(&first), verdict);
+    }
+}
+
+#[test]
+fn a_deleted_group_stays_deleted_however_many_follow_and_however_late_a_copy_comes() {
+    let stored_bytes = |lane: &Lane| serde_json::to_vec(&lane.groups).unwrap().len();
+    let mut lane = Lane::default();
+    let commits = Vec::from_iter((0..2000).map(|number| {
+        let name = format!("job-{number}");
+        let commit = lane.commit(&name, 1, 0);
+        assert_eq!(lane.order(&commit), Written);
+        lane.delete(&name);
+        commit
+    }));
+    assert!(stored_bytes(&lane) < 1 << 19);
+    for wait in [Duration::ZERO, DAY] {
+        lane.time = lane.time.plus(wait);
+        assert!(commits.iter().all(|commit| lane.order(commit) == Fenced));
+    }
+    assert!(stored_bytes(&lane) < 200);
 }
 
 #[test]

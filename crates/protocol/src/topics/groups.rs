@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_release::Format;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{
@@ -22,9 +23,14 @@ pub(super) const MOST_GROUP_BYTES: usize = 1 << 20;
 /// What a group or a member takes there beside its names, and what an offset takes beside its note.
 pub(super) const ENTRY_BYTES: usize = 160;
 const OFFSET_BYTES: usize = 32;
-/// No client can use this name. Its entry has the epoch of the latest deletion, and stands in for every
-/// absent group, so that a late copy of a write cannot bring a deleted one back.
+/// The longest name that a client can give a group.
+pub const MOST_GROUP_NAME_BYTES: usize = 255;
+/// No client can use this name. Its entry has the epoch of the latest deletion that has no [tombstone], and
+/// stands in for every other absent group, so that a late copy of a write cannot bring a deleted one back.
 const DELETED: &str = "";
+/// A tombstone outlasts the time between any coordinator's read of a new group and its first write.
+const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(120);
+const MOST_TOMBSTONES: usize = 1024;
 
 /// What the ledger keeps of a consumer group. One that was never written has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +112,16 @@ fn measured<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<ByName>, D::
     Ok(Arc::new(groups))
 }
 
+/// From format 9 on, a deleted group leaves an entry of its own for a while, so that its deletion fences no
+/// other group's first write. This is that entry's name, which is too long for a client.
+fn tombstone(group: &str) -> String {
+    format!("{group:#<0$}", MOST_GROUP_NAME_BYTES + 1)
+}
+
+fn is_tombstone(name: &str) -> bool {
+    name.len() > MOST_GROUP_NAME_BYTES
+}
+
 impl ConsumerGroups {
     /// Every committed offset, with its group and partition.
     pub fn offsets(&self) -> impl Iterator<Item = (&str, PartitionId, i64)> {
@@ -131,29 +147,58 @@ impl ConsumerGroups {
         self.0.is_empty()
     }
 
-    /// Carries out a request that lane 0 has ordered in this epoch, at this time.
-    pub fn handle(&mut self, request: &GroupRequest, at: (Epoch, LedgerTime)) -> GroupAnswer {
+    /// Carries out a request that lane 0 has ordered in this epoch, at this time, in a batch of this format.
+    pub fn handle(
+        &mut self,
+        request: &GroupRequest,
+        at: (Epoch, LedgerTime),
+        format: Format,
+    ) -> GroupAnswer {
         match request {
             GroupRequest::Read(group) => {
                 let Stored { record, epoch, stepped_back, .. } = self.stored(group);
                 let written = self.0.contains_key(&**group).then_some(epoch);
                 GroupAnswer::Read(record, GroupEpochs { read: at.0, written, stepped_back })
             }
-            GroupRequest::EarlyWrite(group, id, after, write) => {
-                GroupAnswer::Write(self.write(group, (*id, *after), &write.clone().into(), at))
-            }
+            GroupRequest::EarlyWrite(group, id, after, write) => GroupAnswer::Write(self.write(
+                group,
+                (*id, *after),
+                &write.clone().into(),
+                at,
+                format,
+            )),
             GroupRequest::Write { group, id, after, write } => {
-                GroupAnswer::Write(self.write(group, (*id, *after), write, at))
+                GroupAnswer::Write(self.write(group, (*id, *after), write, at, format))
             }
             GroupRequest::List => {
-                let groups = self.0.iter().filter(|(name, _)| &***name != DELETED);
+                let groups =
+                    self.0.iter().filter(|(name, _)| &***name != DELETED && !is_tombstone(name));
                 GroupAnswer::List(groups.map(|(name, kept)| kept.record.summary(name)).collect())
             }
         }
     }
 
     fn stored(&self, group: &str) -> Stored {
-        self.0.get(group).or(self.0.get(DELETED)).cloned().unwrap_or_default()
+        let deleted = || self.0.get(&*tombstone(group)).or(self.0.get(DELETED));
+        self.0.get(group).or_else(deleted).cloned().unwrap_or_default()
+    }
+
+    /// Folds the tombstones that are old, or too many, into [`DELETED`].
+    fn fold_tombstones(&mut self, now: LedgerTime) {
+        let tombstones = self.0.iter().filter(|(name, _)| is_tombstone(name));
+        let mut by_age =
+            Vec::from_iter(tombstones.map(|(name, entry)| (entry.epoch, entry.time, name.clone())));
+        by_age.sort();
+        let old =
+            by_age.iter().take_while(|(_, time, _)| time.plus(TOMBSTONE_LIFETIME) <= now).count();
+        by_age.truncate(old.max(by_age.len().saturating_sub(MOST_TOMBSTONES)));
+        for (epoch, time, name) in by_age {
+            let groups = Arc::make_mut(&mut self.0);
+            groups.remove(&name);
+            let deleted = groups.entry(DELETED.into()).or_default();
+            deleted.epoch = deleted.epoch.max(epoch);
+            deleted.time = deleted.time.max(time);
+        }
     }
 
     fn write(
@@ -162,7 +207,9 @@ impl ConsumerGroups {
         (id, after): (u64, Epoch),
         write: &GroupWrite,
         (epoch, time): (Epoch, LedgerTime),
+        format: Format,
     ) -> GroupVerdict {
+        self.fold_tombstones(time);
         let is_alive = |stored: &Stored| time < stored.time.plus(LIFETIME);
         if !self.0.values().all(is_alive) {
             Arc::make_mut(&mut self.0).retain(|name, it| is_alive(it) || **name == *group);
@@ -177,7 +224,8 @@ impl ConsumerGroups {
         } else if deletes {
             let groups = Arc::make_mut(&mut self.0);
             groups.remove(group);
-            groups.insert(DELETED.into(), Stored { epoch, time, ..Stored::default() });
+            let name = if format >= Format::NINTH { tombstone(group) } else { DELETED.into() };
+            groups.insert(name.into(), Stored { epoch, time, ..Stored::default() });
             return GroupVerdict::Written;
         }
         let mut record = GroupRecord::clone(&before.record);
@@ -200,7 +248,8 @@ impl ConsumerGroups {
     }
 
     fn bytes(&self) -> usize {
-        self.0.iter().map(|(name, stored)| ENTRY_BYTES + name.len() + stored.record_bytes).sum()
+        let groups = self.0.iter().filter(|(name, _)| !is_tombstone(name));
+        groups.map(|(name, stored)| ENTRY_BYTES + name.len() + stored.record_bytes).sum()
     }
 }
 

@@ -19,7 +19,8 @@ pub use self::group_calls::{
     Removal,
 };
 pub use self::groups::{
-    Committed, ConsumerGroups, GroupRecord, GroupSummary, MemberRecord, Membership,
+    Committed, ConsumerGroups, GroupRecord, GroupSummary, MOST_GROUP_NAME_BYTES, MemberRecord,
+    Membership,
 };
 pub use self::histories::{Histories, LEAST_LEAP, Rerun, may_follow};
 pub use self::produced::{ProduceReply, Produced, TopicsSection};

@@ -51,7 +51,8 @@ impl Intake for GroupCalls {
     fn handle_ordered(&mut self, Ordered { batch, .. }: Ordered, head: &mut Head, _: &mut Context) {
         let mut tickets = Vec::new();
         for GroupCall { ticket, request } in &batch.group_calls {
-            let answer = head.state.consumer_groups.handle(request, (head.epoch, head.state.time));
+            let at = (head.epoch, head.state.time);
+            let answer = head.state.consumer_groups.handle(request, at, batch.header.format);
             self.ordered.push_back((head.epoch, *ticket, answer));
             tickets.push(*ticket);
         }

@@ -68,7 +68,9 @@ fn an_old_ledger_takes_them_and_its_upgrade_waits_until_they_are_allowed() {
     let unpacked = Command::new("tar").arg("xf").arg(archive).current_dir(&site.root).status();
     assert!(unpacked.unwrap().success());
     // Its backup's follower is gone for good.
-    fs::remove_dir_all(site.path("ledger/checkpoints/backups/reports")).unwrap();
+    for reports in ["backups/reports", "copies/backups/reports"] {
+        fs::remove_dir_all(site.path("ledger/checkpoints").join(reports)).unwrap();
+    }
     let (process, ledger) = serve_topics(&site, "");
     let deploy = |site: &Site, arguments| {
         fs::write(site.path("next.sql"), site.read("pay.sql") + &stream("tip", arguments)).unwrap();

@@ -171,6 +171,9 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
         let inputs = (&members[..], if is_text { IdType::Text } else { IdType::Value });
         let schema = StreamSchema::with_logic(&stream.name, stream.partitions, inputs, logic);
         builder = builder.erased_stream(schema);
+        if stream.repeats_are_harmless {
+            builder = builder.repeats_are_harmless(&stream.name);
+        }
     }
     for table in numbered(&outputs, program.tables.iter().map(|each| (each.row.name.clone(), each)))
     {

@@ -36,6 +36,12 @@ pub enum CheckpointStoreError {
         /// The check that failed.
         problem: String,
     },
+    /// A merge wrote other rows than it read, and does not count. Try again.
+    #[error(
+        "rows changed in memory while they were merged, so that merge is discarded; check this \
+         machine's memory"
+    )]
+    FaultyMemory,
     /// Two replicas computed different checkpoints. Halt the ledger.
     #[error(
         "the replicas of shard {} disagree on {what} at epoch {}; \
@@ -86,7 +92,7 @@ pub enum CheckpointStoreError {
 impl CheckpointStoreError {
     /// Whether the same call may succeed after a wait.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable { .. })
+        matches!(self, Self::Unavailable { .. } | Self::FaultyMemory)
     }
 
     /// Whether an object is not as it should be, though it may only have been collected.

@@ -20,7 +20,8 @@ use parking_lot::Mutex;
 use super::layer::{Catalog, LayerName, LayerWriter, overlap};
 use super::objects::block_on;
 use super::plan::{Chain, Layer, Piece, Plan};
-use super::{CheckpointStore, MANIFESTS, Manifest, Result, document};
+use super::row_file::{RowFile, Summing};
+use super::{CheckpointStore, CheckpointStoreError, MANIFESTS, Manifest, Result, Rows, document};
 
 /// How many deltas make a merge due for replica 0.
 const DELTAS_PER_MERGE: usize = 8;
@@ -264,25 +265,19 @@ impl CheckpointStore {
         mut pace: impl FnMut(u64) -> ControlFlow<()>,
         merged: &Mutex<Merged>,
     ) -> Result<ControlFlow<()>> {
-        let mut writer = LayerWriter::new(&self.objects, name.clone());
         let (started, mut paced_bytes) = (Instant::now(), 0);
         let mut file_ended_at = started;
-        let mut rows = self.read(&chain.piece(chain.slots.clone()));
-        while let Some((key, value)) = rows.next_row()? {
-            writer.push(key, value)?;
-            if rows.read_bytes > paced_bytes {
-                if pace(rows.read_bytes - std::mem::replace(&mut paced_bytes, rows.read_bytes))
-                    .is_break()
-                {
-                    return Ok(ControlFlow::Break(()));
-                }
-                if file_ended_at.elapsed() > LONGEST_FILE {
-                    writer.end_file()?;
-                    file_ended_at = Instant::now();
-                }
+        let after_block = |rows: &mut Rows, writer: &mut LayerWriter| {
+            let flow = pace(rows.read_bytes - std::mem::replace(&mut paced_bytes, rows.read_bytes));
+            if flow.is_continue() && file_ended_at.elapsed() > LONGEST_FILE {
+                writer.end_file()?;
+                file_ended_at = Instant::now();
             }
-        }
-        let files = writer.finish()?;
+            Ok(flow)
+        };
+        let writer = LayerWriter::new(&self.objects, name.clone());
+        let written = self.rewrite(&chain.piece(chain.slots.clone()), writer, after_block)?;
+        let Some(files) = written else { return Ok(ControlFlow::Break(())) };
         let index = block_on(self.objects.create(&name.index_path(), document::encode(&files)))?;
         // An empty index was written by a garbage collector, which presumed this writer dead and
         // deleted its files.
@@ -300,6 +295,32 @@ impl CheckpointStore {
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// Writes a piece's rows as one layer's files, unless `after_block` gives that up. No other replica
+    /// sees them, so it fails unless the finished blocks hold the rows that the reader has summed.
+    pub(super) fn rewrite(
+        &self,
+        piece: &Piece,
+        writer: LayerWriter,
+        mut after_block: impl FnMut(&mut Rows, &mut LayerWriter) -> Result<ControlFlow<()>>,
+    ) -> Result<Option<Vec<RowFile>>> {
+        let mut writer = writer.summing(Summing::StoredBlocks);
+        let mut rows = self.read_checked(piece);
+        let mut seen_bytes = 0;
+        while let Some((key, value)) = rows.next_row()? {
+            writer.push(key, value)?;
+            if std::mem::replace(&mut seen_bytes, rows.read_bytes) < rows.read_bytes
+                && after_block(&mut rows, &mut writer)?.is_break()
+            {
+                return Ok(None);
+            }
+        }
+        writer.end_file()?;
+        if Some(writer.row_sum()) != rows.sum {
+            return Err(CheckpointStoreError::FaultyMemory);
+        }
+        writer.finish().map(Some)
     }
 }
 

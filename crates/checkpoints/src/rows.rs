@@ -6,6 +6,9 @@
 //!
 //! Rows are merged a batch at a time. A batch takes each layer's rows up to some key that none of
 //! their current blocks ends before, and is small enough to sort within the processor's cache.
+//!
+//! A merge replaces what it reads, so its reader is [checked](CheckpointStore::read_checked): it decodes
+//! each block and sorts each batch twice. A bit that flips in memory does not flip again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,14 +17,16 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::prefetch;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::Unpacker;
 use super::layer::overlap;
 use super::objects::{Objects, block_on, spawn};
 use super::plan::bytes_within;
-use super::row_file::{Block, Row, RowFile, leading_bytes, rows_in, take_row};
+use super::row_file::{Block, Row, RowFile, leading_bytes, put_row, rows_in, take_row};
+use super::row_sum::sum_of_distinct;
 use super::sorter::order_keeping_last;
-use super::{CheckpointStore, Piece, Result};
+use super::{CheckpointStore, CheckpointStoreError, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
 const READER_BYTES: u64 = 16 << 20;
@@ -62,6 +67,11 @@ impl CheckpointStore {
         let Piece { replaces, time, .. } = *piece;
         Rows { cursors: cursors.collect(), replaces, time, ..Rows::default() }
     }
+
+    /// As [`Self::read`], and takes a [sum](Rows::sum) of the rows apart from those that it gives out.
+    pub(super) fn read_checked(&self, piece: &Piece) -> Rows {
+        Rows { sum: Some(0), ..self.read(piece) }
+    }
 }
 
 /// The rows of a piece, in key order, each key once.
@@ -82,6 +92,8 @@ pub struct Rows {
     pub(super) kept: u64,
     /// The stored size of the blocks that those were in.
     pub(super) read_bytes: u64,
+    /// If it is checked, the [row sum](super::row_sum) of the batches so far.
+    pub(super) sum: Option<u64>,
 }
 
 /// Where a row lies in a cursor's block.
@@ -119,15 +131,44 @@ impl Rows {
 
     /// Returns false after the last.
     fn next_batch(&mut self) -> Result<bool> {
+        self.order.clear();
+        self.given = 0;
+        for cursor in &mut self.cursors {
+            self.read_bytes += cursor.refill(&mut self.unpacker, self.sum.is_some())?;
+        }
+        self.cursors.retain(|cursor| !cursor.left.is_empty());
+        if self.cursors.is_empty() {
+            return Ok(false);
+        }
+        self.sum = self.sum.map(|sum| sum.wrapping_add(self.sum_of_next_batch()));
+        self.take_batch();
+        Ok(true)
+    }
+
+    /// Takes the next batch, and puts it back.
+    fn sum_of_next_batch(&mut self) -> u64 {
+        let starts = Vec::from_iter(self.cursors.iter().map(|cursor| cursor.left.start));
+        let counts = (self.passed, self.kept);
+        self.take_batch();
+        let mut encoded = Vec::new();
+        let sums = self.order.iter().map(|&index| {
+            let (key, value) = self.batch[index as usize].row(&self.cursors);
+            encoded.clear();
+            put_row(&mut encoded, key, value);
+            sum_of_distinct(&encoded)
+        });
+        let sum = sums.fold(0, u64::wrapping_add);
+        self.cursors.iter_mut().zip(starts).for_each(|(cursor, start)| cursor.left.start = start);
+        (self.passed, self.kept) = counts;
+        sum
+    }
+
+    /// Every cursor must have rows left.
+    fn take_batch(&mut self) {
         let Rows { cursors, batch, order, .. } = self;
         batch.clear();
         order.clear();
-        self.given = 0;
-        for cursor in cursors.iter_mut() {
-            self.read_bytes += cursor.refill(&mut self.unpacker)?;
-        }
-        cursors.retain(|cursor| !cursor.left.is_empty());
-        let Some(Cursor { raw, left, .. }) = cursors.last() else { return Ok(false) };
+        let Some(Cursor { raw, left, .. }) = cursors.last() else { return };
         let share = rows_in(&raw[left.clone()]).take((BATCH_ROWS / cursors.len()).max(16)).last();
         let skipped =
             if planted!("a-batch-passes-the-end-of-a-block") { cursors.len() - 1 } else { 0 };
@@ -160,7 +201,6 @@ impl Rows {
         if self.replaces {
             order.retain(is_live);
         }
-        Ok(true)
     }
 }
 
@@ -182,6 +222,8 @@ struct Cursor {
     left: Range<usize>,
     /// The key of the last of those.
     last_key: Vec<u8>,
+    /// In a checked reader, the hash of another decoding of the current block.
+    raw_hash: Option<u64>,
 }
 
 impl Cursor {
@@ -189,15 +231,23 @@ impl Cursor {
         let (objects, slots) = (fetcher.objects.clone(), fetcher.slots.clone());
         let (fetched, raw, left, last_key) = Default::default();
         let ahead = Some(fetcher.start());
-        Self { objects, table, slots, ahead, fetched, raw, left, last_key }
+        Self { objects, table, slots, ahead, fetched, raw, left, last_key, raw_hash: None }
     }
 
     /// Reads on until some rows are left, or the layer has ended. Returns the bytes that it read.
-    fn refill(&mut self, unpacker: &mut Unpacker) -> Result<u64> {
+    fn refill(&mut self, unpacker: &mut Unpacker, is_checked: bool) -> Result<u64> {
         let mut read_bytes = 0;
         while self.left.is_empty() {
+            // All of the block's rows have been used by now.
+            if self.raw_hash.take().is_some_and(|hash| hash != xxh3_64(&self.raw)) {
+                return Err(CheckpointStoreError::FaultyMemory);
+            }
             if let Some((block, stored)) = self.fetched.blocks.pop_front() {
-                let decoded = block.decode(&stored, &mut self.raw, unpacker);
+                let mut decoded = block.decode(&stored, &mut self.raw, unpacker);
+                if is_checked {
+                    self.raw_hash = Some(xxh3_64(&self.raw));
+                    decoded = decoded.and_then(|()| block.decode(&stored, &mut self.raw, unpacker));
+                }
                 decoded
                     .and_then(|()| self.check_block())
                     .map_err(|problem| self.objects.corrupt(&self.fetched.path, problem))?;
@@ -295,3 +345,6 @@ impl Fetcher {
         Ok((self, fetched))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -41,7 +41,9 @@ impl Backoff {
     /// How long to wait before the next try, or the failure itself if waiting does not cure it.
     pub fn after(&mut self, failure: impl Into<Failure>) -> Result<Duration, Failure> {
         match failure.into() {
-            failure @ (Failure::CheckpointStore(CheckpointStoreError::Unavailable { .. })
+            failure @ (Failure::CheckpointStore(
+                CheckpointStoreError::Unavailable { .. } | CheckpointStoreError::FaultyMemory,
+            )
             | Failure::StateStore(StateStoreError::Disk { .. })) => Ok(self.next_wait(&failure)),
             failure => Err(failure),
         }

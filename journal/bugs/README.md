@@ -122,6 +122,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Busy tables kept the checkpoint store from being mended, and a large table from its image](busy-tables-starve-repair.md)
 - [A mended checkpoint store still stopped a start](mended-store-stops-a-start.md)
 - [A checkpoint store was mended only by chance, or forgot its damage](store-is-mended-by-chance.md)
+- [A bit that flipped during a merge was saved](merge-saves-a-flipped-bit.md)
+- [A replay that no build could match named no way on](a-stopped-replay-names-no-way-on.md)
 - [One bad block in a spill file dropped rows from a checkpoint](damaged-spill.md)
 - [An edited `placed_by` hid the rows of rare keys](edited-placement-hides-rows.md)
 - [An embedded order log that had lost its end started in silence](embedded-log-loses-its-end.md)

@@ -202,7 +202,9 @@ pub enum Stop {
     #[error(
         "this build disagrees with the ledger: {0}. It has answered nothing that differs. The \
          ledger goes on wherever the build that answered last runs, so start that one here. Release \
-         changed logic as a new version; see \"Deploying a build\" in docs/how-to/deploy-application.md"
+         changed logic as a new version; see \"Deploying a build\" in docs/how-to/deploy-application.md. \
+         If that build cannot give those results again either, stop every node and run `results \
+         accept-changes`; see docs/how-to/disagreements.md"
     )]
     Disagrees(String),
     /// An earlier start has shown that, here or on another node, or the ledger's samples do.

@@ -183,6 +183,7 @@ async fn a_restore_that_would_change_an_answer_restores_nothing() {
     let refusal = refusal.unwrap_err();
     assert!(refusal.contains(&format!("epoch {epoch} gives other results")), "{refusal}");
     assert!(refusal.contains("were run by build ") && !site.join("new").exists(), "{refusal}");
+    assert!(refusal.contains("`--epoch` then restores any moment before it"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

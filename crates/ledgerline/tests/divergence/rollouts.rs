@@ -177,6 +177,7 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
         let mut all = Vec::from_iter((0..4).map(|node| cluster.deploy(node, name)));
         let is_refused = |it: &Deployed| it.says(DISAGREES) && it.says(CHANGED);
         wait_until("the build exits", || all.iter().any(is_refused));
+        assert!(all.iter().any(|node| node.says("run `results accept-changes`")));
         all.clear();
         cluster.ledger.start();
         assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2], "{name}");

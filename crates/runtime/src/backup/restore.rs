@@ -224,7 +224,8 @@ fn explain(error: anyhow::Error, epochs: &BackedUp) -> anyhow::Error {
     anyhow!(
         "nothing is restored, as in this replay {}. These epochs were run by build {}, so restore \
          with that executable, or name another moment. If this is that executable, the application \
-         is not deterministic",
+         is not deterministic or the ledger answered wrongly, and no build can replay that epoch. \
+         `--epoch` then restores any moment before it, or from the backup's next checkpoint on",
         how.replace("this same build", "the ledger"),
         builds.join(" and build ")
     )

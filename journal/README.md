@@ -66,6 +66,8 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
+- [finding-the-first-outcome](finding-the-first-outcome.md): retries that no longer parse, or differ in nested members that are ignored.
+- [stopping-ledger-time](stopping-ledger-time.md): how the time by which rows expire notices an outage, also in an idle ledger.
 - [reused-ids](reused-ids.md): an id that came again with other values answered `applied`; comparing values so that no honest retry fails.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
 - [one-rule-for-clocks](one-rule-for-clocks.md): a node counts on by its uptime, an operator confirms corrections, and what a reboot hides.
@@ -152,6 +154,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [one-heir](one-heir.md): only a ledger's first backup takes over unaided, and what no lease or token can detect.
+- [where-a-successor-begins](where-a-successor-begins.md): it skips only what Kafka was seen to hold, and why the marks will not do.
 - [every-moment](every-moment.md): restoring the moments after a hotfix or accepted changes, and before an added index.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
 - [console-panels](console-panels.md): where the console gets the lag of groups, and the counts of outputs and timers.
@@ -173,6 +176,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [label-and-seal](label-and-seal.md): RocksDB lists the labels that describe it, so that an old one is refused.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+- [open-files-and-room](open-files-and-room.md): files that follow the size and not the age, and restores that look at the disk.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 
 ## Deploys, resizes and failures
@@ -239,6 +243,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
 - [scheduling-the-check](scheduling-the-check.md): where the check's time goes, single tests scheduled by weight, and what is compiled only once.
+- [isolating-the-tests](isolating-the-tests.md): cores, namespaces and a deadline for each test, and one rig for signals.
 
 ## Measuring
 

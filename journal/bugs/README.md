@@ -133,6 +133,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lost `ledger.json` went unnoticed until no node could start](lost-identity-goes-unnoticed.md)
 - [A lost file of idempotency keys kept every node from starting](lost-keys-keep-nodes-down.md)
 - [A lost file of results raised no alert](lost-results-go-unnoticed.md)
+- [A table with rising keys kept one more file open with each checkpoint](journal-uses-up-the-open-files.md)
+- [Many tables used up the open files](many-tables-use-up-the-open-files.md)
+- [With 250 tables, one checkpoint stopped all events for 40 s](many-tables-stall-a-checkpoint.md)
+- [A resize filled every disk, and nodes stayed out after it was cancelled](resize-fills-every-disk.md)
+- [Corrupt tables took the room that their restore needed](corrupt-tables-block-their-restore.md)
 - [A replay went unchecked once the store had lost its count of accepted changes](lost-waivers-skip-the-check.md)
 - [A ledger that 61cd04c made let any later build misread its rows](older-ledger-misreads-rows.md)
 - [A hotfix under the same version changed answered results](replay-changes-results.md)
@@ -155,6 +160,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
 - [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
+- [A proxy that missed the replacement of all nodes never found the new ones](proxy-reads-its-file-once.md)
+- [Behind the proxy, a consumer with a rack got nothing after its node's pause](proxy-starves-rack-consumers.md)
+- [An orderly stop of the proxy ran events twice](proxy-stops-at-once.md)
+- [Connections without a token filled the proxy's memory](strangers-fill-the-proxy.md)
+- [The proxy sent events to another ledger](proxy-serves-another-ledger.md)
 - [Four connections with the `read` token had every post refused](readers-starve-the-writers.md)
 - [A large read that was refused could cost a large post a 504](refused-read-takes-the-posts-share.md)
 - [A stranger without a certificate deposed the order log's leaders](strangers-force-elections.md)
@@ -187,6 +197,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [While two zones were parted, one replica's producers waited for the whole split](parted-replicas-duel.md)
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
 - [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
+- [On one node, a look-up missed the writes of the epoch before](a-look-up-missed-the-epoch-before.md)
 
 ## In the tests and checkers
 
@@ -456,6 +467,17 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Small posts held a large one to their own rate](small-posts-throttle-large-ones.md)
 - [A start that failed could skip forgetting a rejected event's rows](failed-start-passes-the-fence.md)
 - [A timer that was set during a `deploy` could stop the ledger for good](sql-timer-set-during-a-deploy.md)
+- [An outage used up an id's window, so a retry paid twice](outage-uses-up-a-window.md)
+- [The retry of an applied event was `malformed` in stricter code](retry-meets-stricter-code.md)
+- [A nested member that nothing reads made a retry `id_reused`](ignored-member-makes-a-retry-reused.md)
+- [An applied payment was not found by its own id](upper-case-id-is-unknown.md)
+- [SQL rejected valid Avro and Protobuf events](sql-reads-avro-its-own-way.md)
+- [A `float` of 19.99 arrived as 19.989999771118164](float-gains-digits.md)
+- [A starting row's NULL skipped its domain](starting-null-skips-its-domain.md)
+- [`ORDER BY n` beside `n::text` picked another row than PostgreSQL](order-by-names-a-cast.md)
+- [A file that `check` accepted overflowed a node's stack](defaults-overflow-the-stack.md)
+- [After a column was added, two kinds of export did not load](added-columns-break-exports.md)
+- [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)
@@ -464,3 +486,10 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Starting over with another file lost the timers that it could not parse](export-brings-unreadable-timers.md)
 - [`snapshot export --final` ended the ledger, and then refused its folder](final-export-ends-before-it-refuses.md)
 - [A restarted node gave up on its port while its predecessor was still exiting](restart-gives-up-on-its-port.md)
+- [A planned move, and a start-over without the order log, published records twice](successor-publishes-results-twice.md)
+- [A backup held an epoch beyond its ledger's end, so a move repeated outputs](backup-runs-beyond-the-end.md)
+- [After a start-over, every results partition was held](start-over-holds-every-partition.md)
+- [No ledger could take over from the backup of one with a hole in its topics](accepted-hole-blocks-every-restore.md)
+- [One busy partition left a gap in a backup](busy-lane-leaves-a-gap.md)
+- [A restore ran other SQL than the file that it named](restore-runs-another-sql-file.md)
+- [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)

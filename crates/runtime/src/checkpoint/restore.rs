@@ -242,6 +242,11 @@ async fn reach_newest(
                 failed_at = Some(newest.epoch());
                 tokio::time::sleep(backoff.next_wait(&failure)).await;
             }
+            Err(Failure::CheckpointStore(error)) if error.is_damage() => {
+                // A replica that runs can mend it, and its patrol may take hours to read that file.
+                let _ = checkpoint_store.note_damage(&writer.store().slots(), &error).await;
+                return Err(error.into());
+            }
             outcome => return outcome.map(|()| Some(newest)),
         }
     }

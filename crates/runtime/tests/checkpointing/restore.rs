@@ -171,6 +171,10 @@ async fn a_damaged_file_in_the_checkpoint_store_fails_the_restore_and_is_named()
         format!("{:#}", restore(&state_store, &ledger.checkpoint_store, 0).await.unwrap_err());
     assert!(refusal.contains(file.to_str().unwrap()), "{refusal}");
     assert_eq!(state_store.epoch(), None);
+
+    let sibling = ledger.checkpoint_store.for_another_node();
+    assert!(sibling.review_damage(&state_store.slots()).await.unwrap(), "it is told to mend it");
+    assert_eq!(sibling.damaged_tables().len(), 1);
 }
 
 #[tokio::test]

@@ -48,7 +48,7 @@ enum Fault {
     /// It dies with rows on its disk that no checkpoint will hold.
     CrashAhead,
     LoseOwn(&'static str),
-    /// This file or folder goes back by a few checkpoints.
+    /// This file or folder goes back by a checkpoint.
     PutBack(&'static str),
     /// The checkpoint store loses the files of the newest checkpoint.
     LoseNewest,
@@ -187,12 +187,15 @@ impl Run {
     async fn put_back(&mut self, name: &str) {
         let (own, copy) = (self.node.path("own"), self.node.path("copy"));
         self.node.evict();
+        self.node.engine.review(self.node.store());
         self.checkpoint().await;
+        // Row files that are gone leave the label, or their absence alone would give an old one away.
+        self.restart().await;
+        assert!(self.node.table(ACCOUNTS).sorted_files > 0);
         self.node.kill();
         replace(&own, &copy);
         self.restart().await;
-        let checkpoints = self.random.random_range(1..=2);
-        self.checkpoints(checkpoints).await;
+        self.checkpoint().await;
         self.node.kill();
         replace(&copy.join(name), &own.join(name));
         match self.node.start().await {

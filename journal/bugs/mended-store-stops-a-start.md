@@ -12,6 +12,8 @@ again gave the same plan.
 way is left. That also covers a delta that only a catch-up needs, which no patrol reads, and a lost layer whose
 predecessors are still there.
 
+A start that fails all the same records the damage, so that a running replica need not wait for its patrol to find it.
+
 **Its cost.** Such a start may read a table whole.
 
 **The test.** `every_mode_of_the_state_store_keeps_every_row_through_restarts_and_old_or_lost_files`.

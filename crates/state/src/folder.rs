@@ -290,7 +290,7 @@ impl Folder {
     }
 
     /// Deletes corrupt tables, as their restore needs the room. Their label stays for a person to look at.
-    pub fn set_aside(&self) -> Result<()> {
+    pub fn set_aside(&self, problem: &str) -> Result<()> {
         let aside = self.path.join(SET_ASIDE);
         let move_all = || {
             [SET_ASIDE, TABLES, ROW_FILES]
@@ -302,7 +302,7 @@ impl Folder {
                     fs::rename(self.path.join(name), aside.join(name))?;
                 }
             }
-            Ok(())
+            fs::write(aside.join(DAMAGE), problem)
         };
         move_all().map_err(|error: io::Error| self.disk_error("set corrupt tables aside", error))
     }

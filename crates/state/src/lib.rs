@@ -125,7 +125,7 @@ impl StateStore {
         let (database, appended, mark, seal) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
-                folder.set_aside()?;
+                folder.set_aside(&problem)?;
                 // The alert leaves out the checksums, which RocksDB salts at random.
                 set_aside = problem.split(": stored").next().map(String::from);
                 open()?

@@ -166,7 +166,7 @@ fn what_a_later_release_wrote_is_refused_and_never_mended() {
     let identities = IDENTITIES.map(|name| ledger.folder().join(name));
     for file in identities.into_iter().chain([last_in(&ledger, "manifests")]) {
         let original = fs::read(&file).unwrap();
-        rewrite_in_format(&file, ledgerline_release::Formats::own().newest.0 + 1);
+        rewrite_in_format(&file, u64::from(ledgerline_release::Formats::own().newest.0) + 1);
         let later = fs::read(&file).unwrap();
         let error =
             wait(store.identity()).and_then(|_| wait(store.current_identity())).unwrap_err();

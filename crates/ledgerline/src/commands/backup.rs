@@ -10,7 +10,9 @@ use ledgerline_backup::{Backup, Findings, Keep, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::{Build, Epoch};
-use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
+use ledgerline_runtime::backup::{
+    Positions, Restore, confirm_unfenced, end_lease, follow, grant_lease,
+};
 
 use super::failover::{self, Consent};
 use crate::{Application, shutdown_signal};
@@ -51,6 +53,10 @@ pub enum BackupCommand {
         /// failover can wait that out. It is at least 10s, and stays with the backup.
         #[arg(long, value_name = "TIME", value_parser = duration)]
         lease: Option<Duration>,
+        /// Begins a backup without a lease, so that you must stop the old nodes before a failover. A new
+        /// backup needs this or --lease. It ends no lease that the backup has.
+        #[arg(long, conflicts_with = "lease")]
+        no_lease: bool,
     },
     /// Says which moments a backup has, and which it lacks.
     List(Named),
@@ -70,6 +76,13 @@ pub enum BackupCommand {
         named: Named,
         #[command(flatten)]
         consent: Consent,
+    },
+    /// Lets nodes start without having seen their backup, on your word that nobody has failed over to it.
+    /// It counts for nodes that wait, or start within a minute.
+    ConfirmUnfenced {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Releases a ledger from the lease of `backup follow --lease`. That backup can never have one again.
     EndLease {
@@ -135,6 +148,7 @@ impl BackupCommand {
                 archive_for,
                 archive_mib,
                 lease,
+                no_lease,
             } => {
                 ensure!(
                     lease.is_none_or(|it| it >= SHORTEST_LEASE),
@@ -151,7 +165,8 @@ impl BackupCommand {
                 let usual =
                     if is_bucket { ARCHIVE_MIB_IN_A_BUCKET } else { ARCHIVE_MIB_IN_A_FOLDER };
                 let archive_bytes = archive_mib.unwrap_or(usual).saturating_mul(1 << 20);
-                let settings = Settings { keep, archive_for, archive_bytes };
+                let has_chosen_on_lease = no_lease || lease.is_some();
+                let settings = Settings { keep, archive_for, archive_bytes, has_chosen_on_lease };
                 let to = location(&to, Some(&config.checkpoints))?;
                 tokio::select! {
                     totals = follow(&config, &to, settings, shutdown_signal()) => println!("{}", totals?),
@@ -175,6 +190,14 @@ impl BackupCommand {
             }
             Self::Fence { named, consent } => {
                 failover::fence(&application, named.open().await?, consent).await
+            }
+            Self::ConfirmUnfenced { config } => {
+                let store = CheckpointStore::open(&CheckpointsConfig::load(&config)?)?;
+                store.identity_in(0).await?;
+                store.check_no_halt_marker().await?;
+                confirm_unfenced(&store).await?;
+                println!("The nodes may start without having seen the backup.");
+                Ok(())
             }
             Self::EndLease { config, from, backup_lost: _ } => {
                 let own = CheckpointsConfig::load(&config)?;

@@ -139,6 +139,7 @@ fn outlast_replaced_topics(site: &Site) {
     assert_eq!(notices(site, &place).0, 409);
     assert_eq!(notices(site, "offset=1000").0, 409);
     read(site, "notices", PARTITION, |all| all.last().is_some_and(|last| last["value"] == 219));
+    assert_eq!(notices(site, "offset=2").0, 409, "the new topic has other records there");
     await_equal_copy(site);
 }
 
@@ -158,7 +159,7 @@ pub fn outlast_a_restore(site: &Site) {
     site.start(FEED);
     site.start_postgres();
     let _sink = site.spawn(&site.sink());
-    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    let follower = site.spawn(&format!("backup follow {CONFIG} --to backup --no-lease"));
     // A backup has no epoch from before its follower began.
     eventually("the backup has begun", || {
         site.run("backup list --from backup").ok().filter(|listed| listed.contains("It has epochs"))

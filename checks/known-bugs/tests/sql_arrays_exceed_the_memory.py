@@ -1,6 +1,6 @@
-"""Small SQL events that append to an array in a loop take the process more than 25% over `memory_mib`.
+"""Small SQL events that prepend to a text in a loop take the process more than 25% over `memory_mib`.
 
-Each thread keeps the values that its last event made, and nothing counts those. The control's arrays are short.
+An event keeps every value that it has made, and nothing counts those. The control's texts are short.
 """
 
 import json
@@ -12,10 +12,10 @@ from rig import IS_CONTROL, PORT, Rig, fetch_json, need, verdict
 MEMORY_MIB = 512
 APPLICATION = """
 CREATE PROCEDURE gather(_items bigint[], OUT _count integer) LANGUAGE plpgsql AS $$
-DECLARE gathered bigint[] := '{}'; item bigint;
+DECLARE gathered text := ''; item bigint;
 BEGIN
-    FOREACH item IN ARRAY _items LOOP gathered := array_append(gathered, item); END LOOP;
-    _count := cardinality(gathered);
+    FOREACH item IN ARRAY _items LOOP gathered := item || ', and then comes ' || gathered; END LOOP;
+    _count := length(gathered);
 END $$;
 CALL ledgerline.stream('gather');
 """

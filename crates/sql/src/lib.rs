@@ -30,6 +30,7 @@ mod compile;
 mod declared;
 mod diagnostic;
 mod engine;
+mod growth;
 mod json;
 mod numeric;
 mod outcome;

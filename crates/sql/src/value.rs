@@ -5,10 +5,10 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use bumpalo::Bump;
 use ledgerline_api::erased::{PADDING_BYTES, Padded, copy_short};
 use ledgerline_api::{Timestamp, Uuid};
 
+use crate::growth::Heap;
 use crate::numeric::Numeric;
 use crate::outcome::{Ran, Stop};
 
@@ -123,7 +123,7 @@ impl fmt::Display for Value<'_> {
 /// Holds the values that events make. Reset it between events or batches, and it stops allocating.
 #[derive(Debug, Default)]
 pub struct Arena {
-    bump: Bump,
+    bump: Heap,
     /// Counted here, because what the allocator holds depends on earlier events.
     step_bytes: Cell<usize>,
 }
@@ -133,10 +133,21 @@ impl Arena {
     #[inline]
     pub fn reset(&mut self) {
         if self.bump.allocated_bytes() > MAX_VALUE_BYTES {
-            self.bump = Bump::new();
+            self.bump = Heap::default();
         }
         self.bump.reset();
         self.begin_step();
+    }
+
+    /// Lends it for one step of an event. What a rare event has taken is freed at once, since the next may never come.
+    #[inline]
+    pub(crate) fn lend<T>(&mut self, step: impl FnOnce(&Arena) -> T) -> T {
+        self.reset();
+        let result = step(self);
+        if self.step_bytes.get() > MAX_VALUE_BYTES {
+            self.reset();
+        }
+        result
     }
 
     /// Copies values in, such as those of a row that has been decoded.
@@ -217,14 +228,21 @@ impl Arena {
             return Err(Stop::TOO_LARGE);
         }
         self.charge(length)?;
-        let mut joined = bumpalo::collections::String::with_capacity_in(length, &self.bump);
-        joined.push_str(left);
-        joined.push_str(right);
-        Ok(joined.into_bump_str())
+        Ok(self.bump.join_texts(left, right))
+    }
+
+    /// It is charged as a copy, though it is mostly none.
+    pub(crate) fn append<'a>(
+        &'a self,
+        elements: Row<'a>,
+        last: Value<'a>,
+    ) -> Ran<'static, Row<'a>> {
+        self.charge((elements.len() + 1) * 24)?;
+        Ok(self.bump.join(elements, &[last]))
     }
 
     pub(crate) fn print(&self, value: &Value) -> Ran<'static, &str> {
-        let text = bumpalo::format!(in &self.bump, "{}", value).into_bump_str();
+        let text = bumpalo::format!(in &*self.bump, "{}", value).into_bump_str();
         self.charge(text.len())?;
         Ok(text)
     }

@@ -122,18 +122,23 @@ impl SqlLogic {
 impl StreamLogic for SqlLogic {
     fn declare(&self, _: &SourceRecord, value: &[u8], out: Declaring) -> Result<(), Rejection> {
         WORKSPACE.with_borrow_mut(|(arena, stored)| {
-            arena.reset();
-            let event = Arguments { is_scheduled: out.is_scheduled(), ..self.parse(value, arena)? };
-            let mut declared = Declared::default();
-            self.stream.declare(&self.linked.program, event, arena, &mut declared);
-            let id =
-                self.stream.id.map(|input| &event.values[input]).filter(|id| !Value::is_null(id));
-            let tables = out.tables();
-            out.finish(
-                id,
-                |keys| self.add_keys((&declared, tables), stored, keys),
-                |out| packed::pack(event.values, out),
-            )
+            arena.lend(|arena| {
+                let event =
+                    Arguments { is_scheduled: out.is_scheduled(), ..self.parse(value, arena)? };
+                let mut declared = Declared::default();
+                self.stream.declare(&self.linked.program, event, arena, &mut declared);
+                let id = self
+                    .stream
+                    .id
+                    .map(|input| &event.values[input])
+                    .filter(|id| !Value::is_null(id));
+                let tables = out.tables();
+                out.finish(
+                    id,
+                    |keys| self.add_keys((&declared, tables), stored, keys),
+                    |out| packed::pack(event.values, out),
+                )
+            })
         })
     }
 
@@ -174,9 +179,20 @@ struct SqlRunner {
 }
 
 impl StreamRunner for SqlRunner {
-    fn apply(&mut self, event: PackedEvent, mut rows: EventRows) -> Result<Ending, Rejection> {
-        self.arena.reset();
-        let SqlRunner { logic: SqlLogic { linked, stream, flat, .. }, arena, stored_key } = self;
+    fn apply(&mut self, event: PackedEvent, rows: EventRows) -> Result<Ending, Rejection> {
+        self.arena.lend(|arena| self.logic.apply(event, rows, (arena, &mut self.stored_key)))
+    }
+}
+
+impl SqlLogic {
+    #[inline(always)]
+    fn apply(
+        &self,
+        event: PackedEvent,
+        mut rows: EventRows,
+        (arena, stored_key): (&Arena, &mut Vec<u8>),
+    ) -> Result<Ending, Rejection> {
+        let SqlLogic { linked, stream, flat, .. } = *self;
         let values = packed::unpack(&mut arena.padded(event.bytes), arena).ok_or_else(|| {
             Rejection::new(Rejection::ENCODING_FAILED).with_detail("the event can't be unpacked")
         })?;

@@ -180,10 +180,7 @@ impl<'a, W: World<'a>> Interpreter<'a, W> {
             (_, Value::Unknown, _) => Value::Unknown,
             (Expr::Append(_), ..) => {
                 let elements = if let Value::Array(elements) = left { elements } else { &[] };
-                let longer = self.arena.nulls(elements.len() + 1)?;
-                longer[..elements.len()].copy_from_slice(elements);
-                longer[elements.len()] = right;
-                within_limit(Value::Array(longer))?
+                within_limit(Value::Array(self.arena.append(elements, right)?))?
             }
             (.., Value::Unknown) => Value::Unknown,
             (Expr::IsDistinct(_), Value::Null, Value::Null) => Value::Bool(false),

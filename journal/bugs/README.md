@@ -461,6 +461,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After a column was added, two kinds of export did not load](added-columns-break-exports.md)
 - [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
 - [SQL that appended in a loop took a node far over its memory](sql-appends-take-squared-memory.md)
+- [A timer that was set during a `deploy` was rejected when it fired](deploy-loses-a-late-timer.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)

@@ -12,5 +12,5 @@ limit, so a SQL ledger's nodes no longer make that last comparison.
 **What it costs.** Some harmless changes are refused, such as a wider type or a weaker `ASSERT`. A timer that is set during the
 switch, and then passes a limit, is rejected when it fires.
 
-**Tests.** `a_version_must_read_every_timer_that_the_last_could_set`. `a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch` sets
-a timer between the command's comparison and its approval, and fails if the nodes compare again.
+**Tests.** `a_version_must_read_every_timer_that_the_last_could_set`. `a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch` [(since replaced)](deploy-loses-a-late-timer.md) set
+a timer between the command's comparison and its approval, and failed if the nodes compared again.

@@ -54,12 +54,24 @@ pub struct Checked {
     pub build: u64,
     /// Whether added streams start after the records that their topics held, if the operator said.
     pub skips_records: Option<bool>,
+    /// Whether the timers that were set after those checks are tried at the switch. It needs format 9.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tries_timers: bool,
 }
 
 impl Proposal {
     /// The number of the proposed configuration.
     pub fn configuration(&self) -> u32 {
         self.identity.configuration.number
+    }
+
+    pub(super) fn tries_timers(&self) -> bool {
+        self.checked.is_some_and(|checked| checked.tries_timers)
+    }
+
+    /// Whether it can still be [refused](Indexing::Refused) once the configuration before it has ended.
+    pub(super) fn may_be_refused(&self) -> bool {
+        !self.indexes.is_empty() || self.tries_timers()
     }
 
     /// Nobody would read a manifest with an impossible layout, so such a proposal counts as cancelled.

@@ -3,7 +3,7 @@
 //! The index gets a base as of the old configuration's last checkpoint, before that checkpoint has its
 //! manifest. So no manifest ever names an incomplete index. Several replicas may build it at once, and
 //! one conditional write says how that ended. If it failed, the approved configuration is passed over
-//! for a copy of the old one.
+//! for a copy of the old one. So is a version in SQL that would reject a timer of that last checkpoint.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,6 +31,10 @@ const INTERRUPTED: &str = "building the new indexes was interrupted again and ag
 /// Writes an index of the version that an identity names, from a checkpoint's rows. It blocks.
 pub type Indexer =
     dyn Fn(&CheckpointStore, &Identity, &Manifest, &IndexBase) -> Result<Indexing> + Send + Sync;
+
+/// Says why the version that an identity names would reject one of a checkpoint's timers, if it would. It blocks.
+pub type TimerTrial =
+    dyn Fn(&CheckpointStore, &Identity, &Manifest) -> Result<Indexing> + Send + Sync;
 
 /// How building a configuration's new indexes has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +85,11 @@ impl CheckpointStore {
         Self { indexer: Some(indexer), ..self.clone() }
     }
 
+    /// The same, for one after which a version begins that must try its timers.
+    pub fn with_timer_trial(&self, trial: Arc<TimerTrial>) -> Self {
+        Self { timer_trial: Some(trial), ..self.clone() }
+    }
+
     /// How building a configuration's new indexes has ended, if it has any and that is over.
     pub async fn indexing(&self, configuration: u32) -> Result<Option<Indexing>> {
         self.objects.find(&indexing_path(configuration)).await
@@ -90,7 +99,7 @@ impl CheckpointStore {
     pub async fn successor_of(&self, configuration: u32) -> Result<Option<Proposal>> {
         let Some(next) = self.proposal_after(configuration).await? else { return Ok(None) };
         let number = next.configuration();
-        if !next.indexes.is_empty()
+        if next.may_be_refused()
             && let Some(Indexing::Refused(_)) = self.indexing(number).await?
         {
             return self.proposal_after(number).await;
@@ -100,7 +109,7 @@ impl CheckpointStore {
 
     /// Whether it is still open which configuration follows one that has ended.
     pub async fn awaits_indexes(&self, configuration: u32) -> Result<bool> {
-        let next = self.proposal_after(configuration).await?.filter(|it| !it.indexes.is_empty());
+        let next = self.proposal_after(configuration).await?.filter(Proposal::may_be_refused);
         let Some(number) = next.map(|it| it.configuration()) else { return Ok(false) };
         Ok(match self.indexing(number).await? {
             Some(Indexing::Built) => false,
@@ -113,7 +122,7 @@ impl CheckpointStore {
     /// That is for the store of a restore, whose moment lies before the switch.
     pub async fn forgo_indexes(&self, configuration: u32) -> Result<()> {
         let next = self.proposal_after(configuration).await?;
-        let Some(next) = next.filter(|next| !next.indexes.is_empty()) else { return Ok(()) };
+        let Some(next) = next.filter(Proposal::may_be_refused) else { return Ok(()) };
         let refusal = Indexing::Refused("this moment is from before its indexes were built".into());
         self.objects
             .create(&indexing_path(next.configuration()), document::encode(&refusal))
@@ -129,13 +138,18 @@ impl CheckpointStore {
         proposal: &Proposal,
     ) -> Result<Indexing> {
         let (mut own, mut paths) = (Indexing::Built, Vec::new());
-        if proposal.indexes.is_empty() {
+        if !proposal.may_be_refused() {
             return Ok(own);
         }
         match self.indexing(proposal.configuration()).await? {
             Some(decided) => own = decided,
             None if self.count_try(proposal).await? > TRIES * u32::from(last.layout.replicas) => {
                 own = Indexing::Refused(INTERRUPTED.into());
+            }
+            None if proposal.tries_timers() => {
+                let trial = self.timer_trial.clone().ok_or(CheckpointStoreError::IndexAwaited)?;
+                let (store, last, next) = (self.clone(), last.clone(), proposal.identity.clone());
+                own = background::run("timers", move || trial(&store, &next, &last)).await?;
             }
             None => {}
         }

@@ -165,7 +165,7 @@ pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 pub use self::haste::Haste;
-pub use self::indexes::{IndexBase, Indexer, Indexing};
+pub use self::indexes::{IndexBase, Indexer, Indexing, TimerTrial};
 use self::layer::LayerName;
 pub use self::layer::LayerWriter;
 pub use self::lineage::{Lineage, Stamp};
@@ -241,6 +241,7 @@ pub struct CheckpointStore {
     lenders: Arc<Lenders>,
     ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
+    timer_trial: Option<Arc<TimerTrial>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -278,6 +279,7 @@ impl CheckpointStore {
             lenders: Arc::default(),
             ages: Arc::default(),
             indexer: None,
+            timer_trial: None,
             threads: 1,
         }
     }

@@ -6,7 +6,11 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Firing, LedgerTime, Metadata, SLOTS, StreamId, TableId};
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
+use ledgerline_checkpoints::{
+    CheckpointStore, CheckpointStoreError, Indexing, Manifest, Piece, TimerTrial, block_on,
+    patiently,
+};
+use ledgerline_config::identity::Identity;
 use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 
@@ -58,20 +62,26 @@ async fn search_once<T: Send + 'static>(
     let from = |table| if tables.contains(&table) { since } else { Some(epoch) };
     let plan = checkpoint_store.plan_by_table(slots.clone(), from, &newest).await?;
     let checkpoint_store = checkpoint_store.clone();
-    let search = move || {
-        for piece in &plan.pieces {
-            let mut rows = checkpoint_store.read(piece);
-            while let Some((key, row)) = rows.next_row()? {
-                if let Some(found) = row.and_then(|row| find(piece.table, key, row)) {
-                    return Ok((Some(found), plan));
-                }
-            }
-        }
-        Ok::<_, CheckpointStoreError>((None, plan))
-    };
+    let search = move || first_in(&checkpoint_store, &plan.pieces, find).map(|found| (found, plan));
     let (found, plan) = background::run("stored-rows", search).await?;
     plan.finish().await;
     Ok((found, epoch))
+}
+
+fn first_in<T>(
+    checkpoint_store: &CheckpointStore,
+    pieces: &[Piece],
+    find: impl Fn(TableId, &[u8], &[u8]) -> Option<T>,
+) -> Result<Option<T>, CheckpointStoreError> {
+    for piece in pieces {
+        let mut rows = checkpoint_store.read(piece);
+        while let Some((key, row)) = rows.next_row()? {
+            if let Some(found) = row.and_then(|row| find(piece.table, key, row)) {
+                return Ok(Some(found));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// The tables that have a `placed_by`.
@@ -136,6 +146,46 @@ pub async fn compare_versions(
             earlier.version(),
         ),
     }
+}
+
+/// What lets a node try a new version on the timers that were set after `deploy` had compared them.
+pub(crate) fn timer_trial(application: Arc<Application>) -> Arc<TimerTrial> {
+    Arc::new(move |store, next, last| {
+        let attempt = || fault_in_late_timers(store, (&application, next), last);
+        let is_missing = |error: &anyhow::Error| {
+            error.downcast_ref().is_some_and(CheckpointStoreError::is_missing)
+        };
+        let mut tries = (1..TRIES_WITH_FILES_MISSING).map(|_| attempt());
+        let found = tries.find(|found| !found.as_ref().is_err_and(is_missing));
+        match found
+            .unwrap_or_else(attempt)
+            .map_err(|error| (format!("{error:#}"), error.downcast()))
+        {
+            Ok(None) => Ok(Indexing::Built),
+            Err((_, Ok(outage @ CheckpointStoreError::Unavailable { .. }))) => Err(outage),
+            Ok(Some(reason)) | Err((reason, _)) => Ok(Indexing::Refused(reason)),
+        }
+    })
+}
+
+fn fault_in_late_timers(
+    store: &CheckpointStore,
+    (application, next): (&Arc<Application>, &Identity),
+    last: &Manifest,
+) -> Result<Option<String>> {
+    let earlier = block_on(store.identity_in(last.configuration))?.version_in(application)?;
+    let later = next.version_in(application)?;
+    let compared = next.configuration.rows_compared.map(|(_, epoch)| epoch);
+    let from = |table| match earlier.timer_tables().any(|timers| timers == table) {
+        true => compared.filter(|&epoch| epoch <= last.epoch()),
+        false => Some(last.epoch()),
+    };
+    let plan = block_on(store.plan_by_table(0..SLOTS, from, last))?;
+    let found = first_in(store, &plan.pieces, |_, key, stored| {
+        fault_in_timer((earlier, later), earlier.stream_of_timer(key)?, Firing::of(key, stored)?)
+    });
+    block_on(plan.finish());
+    Ok(found?)
 }
 
 /// Why the engine would reject a pending timer's event under `later`, unless it would under both.

@@ -13,6 +13,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_kafka_connector::{self as kafka, Start};
 use ledgerline_protocol::Build;
 use ledgerline_registry::{Derivation, derive_layout};
+use ledgerline_release::Format;
 use ledgerline_runtime::{defaults, poison};
 
 use super::{
@@ -128,7 +129,11 @@ impl Reconfiguration<'_> {
         identity.configuration.rows_compared = rows_compared;
         let earlier_choice = pending.as_ref().and_then(|pending| pending.checked?.skips_records);
         let skips_records = activation.skips_records().or(earlier_choice);
-        let checked = Some(Checked { build, skips_records });
+        // No other build could mend a text that has begun to run.
+        let tries_timers = next.sql().is_some()
+            && current.has_timers()
+            && store.recorded_format().await? >= Format::NINTH;
+        let checked = Some(Checked { build, skips_records, tries_timers });
         let mut wanted = Proposal { indexes, checked, ..proposal(identity, next) };
         if let Some(brokers) = &self.config.kafka {
             let layout = &wanted.identity.layout;

@@ -274,7 +274,9 @@ impl Node {
             self.own.dir.clone(),
             self.config.memory_bytes() / 4,
         );
-        let checkpoint_store = checkpoint_store.with_indexer(indexer);
+        let checkpoint_store = checkpoint_store
+            .with_indexer(indexer)
+            .with_timer_trial(crate::stored_rows::timer_trial(self.application.clone()));
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         self.gateway.ledger.get_or_init(|| first.ledger);

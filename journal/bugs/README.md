@@ -478,6 +478,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
 - [SQL that appended in a loop took a node far over its memory](sql-appends-take-squared-memory.md)
 - [A timer that was set during a `deploy` was rejected when it fired](deploy-loses-a-late-timer.md)
+- [Copying tables to a changed file turned empty text into NULL](copy-turns-empty-text-into-null.md)
+- [A NULL was published as 0 in Protobuf](null-is-published-as-zero.md)
+- [An event that had run became a dead letter](own-reason-makes-a-dead-letter.md)
+- [A SQL reason put events' values into the metrics](sql-reason-labels-a-metric.md)
+- [A SQL timer's name of 1,019 bytes was `too_large`](sql-timer-name-lacks-a-byte.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)

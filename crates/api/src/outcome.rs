@@ -23,10 +23,24 @@ pub(crate) const RESERVED_NAMES: Reserved = RESERVED_WITH_REPEATS.split_at(5).0;
 pub(crate) const RESERVED_WITH_REPEATS: Reserved =
     &[b"offset", b"epoch", b"position", b"id", b"status", b"repeat", b"body_differs"];
 
-const IS_REJECTED: u8 = 1;
+pub(crate) const IS_REJECTED: u8 = 1;
 const IS_REPEAT: u8 = 2;
 const HAS_EMITTED: u8 = 4;
 const HAS_ID: u8 = 8;
+/// The application has given one of the [`FAULTS`] as its own reason, for an event whose writes stand.
+const HAS_RUN: u8 = 16;
+
+/// The reasons that say that an event could not be run, and not that its rules refused it.
+const FAULTS: [&str; 8] = [
+    Rejection::MALFORMED,
+    Rejection::TOO_LARGE,
+    Rejection::TOO_MANY_KEYS,
+    Rejection::TOO_MANY_LOOK_UPS,
+    Rejection::UNDECLARED_ACCESS,
+    Rejection::ENCODING_FAILED,
+    Rejection::PANICKED,
+    "poison",
+];
 
 /// Whether an event took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +91,15 @@ impl<'a> OutcomeFrame<'a> {
             (emitted, body) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         }
         let outcome = Outcome { status, is_repeat: flags & IS_REPEAT != 0, body, emitted };
-        (flags & !(IS_REJECTED | IS_REPEAT | HAS_EMITTED | HAS_ID) == 0).then_some(outcome)
+        (flags & !(IS_REJECTED | IS_REPEAT | HAS_EMITTED | HAS_ID | HAS_RUN) == 0)
+            .then_some(outcome)
+    }
+
+    /// Whether its event could not be run, and so has written nothing.
+    pub fn is_fault(self) -> bool {
+        let status = self.read().map(|outcome| outcome.status);
+        matches!(status, Some(Status::Rejected { reason }) if FAULTS.contains(&reason))
+            && self.0[0] & HAS_RUN == 0
     }
 
     /// The result's id, if the event could not be parsed, and has turned out to be that id's retry.
@@ -86,6 +108,14 @@ impl<'a> OutcomeFrame<'a> {
         let (_, rest) = self.0.split_first().filter(|(flags, _)| *flags & HAS_ID != 0)?;
         let (length, rest) = rest.split_first_chunk()?;
         rest.get(..u16::from_le_bytes(*length).into())
+    }
+}
+
+/// Notes in the finished frame of a rejection that its event's writes stand, if its reason would say otherwise.
+#[cold]
+pub(crate) fn note_kept_writes(frame: &mut [u8]) {
+    if OutcomeFrame(frame).is_fault() {
+        frame[0] |= HAS_RUN;
     }
 }
 

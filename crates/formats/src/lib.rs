@@ -93,10 +93,7 @@ impl Decoder {
         let (out, mut budget) = (&mut self.fields, Budget::for_record(record.len()));
         out.clear();
         out.extend_from_slice(FIELDS_MAGIC);
-        let rules = match schema.rules() {
-            Rules::First => Rules::First,
-            compiled_by => compiled_by.max(self.rules),
-        };
+        let rules = schema.rules_in(self.rules);
         match schema.format() {
             Format::Json if Fields::of(body).is_some() => return Err("it is not JSON"),
             Format::Json => return Ok(body),
@@ -153,12 +150,14 @@ pub struct Encoder {
     tokens: Vec<u8>,
     record: Vec<u8>,
     has_older_rules: bool,
+    /// Those of the batch that the values come from.
+    rules: Rules,
 }
 
 impl Encoder {
     /// By the older rules, which replays need, no loss is noticed, and only a finished record is measured.
-    pub fn new(has_older_rules: bool) -> Encoder {
-        Encoder { has_older_rules, ..Encoder::default() }
+    pub fn new(has_older_rules: bool, rules: Rules) -> Encoder {
+        Encoder { has_older_rules, rules, ..Encoder::default() }
     }
 
     /// The record for a JSON value.
@@ -170,7 +169,7 @@ impl Encoder {
         self.tokens.clear();
         tokens_of_json(json, target.schema.rules(), &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
         let value = Value::Whole(Fields::of_tokens(&self.tokens));
-        target.write((value, json), self.has_older_rules, &mut self.record)
+        target.write((value, json), (self.has_older_rules, self.rules), &mut self.record)
     }
 
     /// The same for a result, of whose `json` only the application's members need parsing.
@@ -203,7 +202,11 @@ impl Encoder {
         tokens_of_json(&self.json, target.schema.rules(), &mut self.tokens)
             .ok_or(Misfit::NOT_JSON)?;
         members.add(Value::Whole(Fields::of_tokens(&self.tokens)))?;
-        target.write((Value::Members(&members), json), self.has_older_rules, &mut self.record)
+        target.write(
+            (Value::Members(&members), json),
+            (self.has_older_rules, self.rules),
+            &mut self.record,
+        )
     }
 }
 
@@ -211,7 +214,7 @@ impl Target {
     fn write<'a>(
         &self,
         (value, json): (Value, &[u8]),
-        has_older_rules: bool,
+        (has_older_rules, rules): (bool, Rules),
         record: &'a mut Vec<u8>,
     ) -> Result<Encoded<'a>, Misfit<'_>> {
         record.clear();
@@ -220,7 +223,7 @@ impl Target {
         // A record that its topic refuses would hold the partition for good.
         let most_bytes = json.len() + MOST_GROWTH_BYTES;
         let walked_bytes = if has_older_rules { usize::MAX } else { most_bytes };
-        let walk = &mut Walk::new(&self.leaves_out, walked_bytes, self.schema.rules());
+        let walk = &mut Walk::new(&self.leaves_out, walked_bytes, self.schema.rules_in(rules));
         let written = match self.schema.format() {
             Format::Json => {
                 record.extend_from_slice(json);

@@ -59,6 +59,12 @@ impl Schema {
         if self.stored()[0] == FIRST_VERSION { Rules::First } else { Rules::Second }
     }
 
+    /// The rules for its records in a batch that has these.
+    #[inline]
+    pub(crate) fn rules_in(&self, batch: Rules) -> Rules {
+        if self.rules() == Rules::First { Rules::First } else { self.rules().max(batch) }
+    }
+
     /// Whether an earlier release has compiled it, so that new events need it compiled again.
     #[inline]
     pub fn is_outdated(&self) -> bool {

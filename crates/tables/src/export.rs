@@ -173,11 +173,29 @@ fn write(
     }
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
+    let names_nullable =
+        format == Format::Csv && checkpoint_store.format() >= ledgerline_release::Format::NINTH;
+    let tables = application.primary_tables().filter(|_| names_nullable);
+    let nullable = tables.map(|table| {
+        let columns = table.columns().iter().filter(|column| column.nullable);
+        (table.name().to_owned(), columns.map(|column| column.name.to_owned()).collect())
+    });
+    let nullable = nullable.collect();
     let sql = application.sql().cloned();
     let application = application.name().to_owned();
     let (epoch, origin) = (manifest.epoch(), Some(origin));
-    let snapshot =
-        Snapshot { epoch, application, sql, format, rows, checksums, sources, left_out, origin };
+    let snapshot = Snapshot {
+        epoch,
+        application,
+        sql,
+        format,
+        rows,
+        checksums,
+        sources,
+        left_out,
+        nullable,
+        origin,
+    };
     snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
     Ok(Written::Whole(snapshot.into(), replaced))
 }

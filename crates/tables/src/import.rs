@@ -155,7 +155,7 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
             );
         }
     }
-    let Some(Snapshot { rows, mut checksums, sql, origin, .. }) = snapshot else {
+    let Some(Snapshot { rows, mut checksums, sql, mut nullable, origin, .. }) = snapshot else {
         return Ok(files);
     };
     let version = origin.and_then(|origin| origin.version);
@@ -168,6 +168,7 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
                 let is_needed = file.table.refuses_nulls() && checksums.contains_key(&table);
                 file.exporter = (sql.as_ref().filter(|_| is_needed))
                     .and_then(|sql| application.compile_other(sql)?.table_named(&table));
+                file.nullable = nullable.remove(&table).filter(|_| checksums.contains_key(&table));
                 file.exported = Some((rows, checksums.remove(&table)));
                 file.earlier = file.find_earlier_version(application);
             }
@@ -192,6 +193,8 @@ struct TableFile<'a> {
     exported: Option<(u64, Option<String>)>,
     /// Whether this very version exported it, and nobody has edited it since.
     is_own_export: bool,
+    /// The columns that were nullable where it was exported, if that is known, and it is unedited.
+    nullable: Option<Vec<String>>,
     /// The table in SQL that it is an unedited export of, if that matters.
     exporter: Option<&'a TableSchema>,
     /// The table in the earlier version that exported it, if that had fewer columns.
@@ -208,6 +211,7 @@ impl<'a> TableFile<'a> {
             bytes,
             exported: None,
             is_own_export: false,
+            nullable: None,
             exporter: None,
             earlier: None,
         }
@@ -306,8 +310,13 @@ impl<'a> TableFile<'a> {
         };
         let table = self.earlier.as_ref().unwrap_or(self.table);
         let table = &self.exporter.map_or_else(|| table.clone(), |old| table.for_export_of(old));
-        Parts { parts: &self.parts, table, is_export: self.exported.is_some() }
-            .scan(progress, visit)
+        Parts {
+            parts: &self.parts,
+            table,
+            is_export: self.exported.is_some(),
+            nullable: self.nullable.as_deref(),
+        }
+        .scan(progress, visit)
     }
 
     /// As after `version activate`, the row stays short, and gets its defaults when it is read.

@@ -47,6 +47,10 @@ pub struct Snapshot {
     /// The application's tables that it lacks, because others were selected.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<String>,
+    /// Each table's columns in which an empty CSV field is null. In its others, that is empty text. A ledger
+    /// before format 9 does not say.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub nullable: BTreeMap<String, Vec<String>>,
     /// The ledger that it is from. An export in the older format does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,

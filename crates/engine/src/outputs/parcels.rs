@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Emit, table_of, write_headers};
+use ledgerline_api::erased::{Emit, Rules, table_of, write_headers};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{
     Epoch, LaneId, Name, OutputId, OutputRecord, Partition, Payload, ShardId, Step, StreamTopic,
@@ -42,13 +42,14 @@ pub(crate) struct Parcels<'a> {
     scratch: Vec<u8>,
     encoder: Option<Box<RecordEncoder>>,
     has_older_records: bool,
+    rules: Rules,
 }
 
 impl<'a> Parcels<'a> {
     pub fn new(
         setup: &'a Setup,
         (epoch, lane): (Epoch, LaneId),
-        has_older_records: bool,
+        (has_older_records, rules): (bool, Rules),
     ) -> Parcels<'a> {
         let name = |to: ShardId| Name { epoch, slice: 0, step: Step::Emit, from: lane.0, to: to.0 };
         let open =
@@ -60,6 +61,7 @@ impl<'a> Parcels<'a> {
             scratch: Vec::new(),
             encoder: None,
             has_older_records,
+            rules,
         }
     }
 
@@ -80,7 +82,7 @@ impl<'a> Parcels<'a> {
             let mut record = OutputRecord { key, value, raw_headers: &scratch };
             let id = OutputId::named(emit.output);
             if let Some(schema) = setup.layout.schema_of(StreamTopic::Output(id)) {
-                let new = || RecordEncoder::new(self.has_older_records).into();
+                let new = || RecordEncoder::new(self.has_older_records, self.rules).into();
                 record = encoder.get_or_insert_with(new).encode(schema, record, None);
             }
             self.add_record(id, record, position)?;

@@ -5,7 +5,7 @@
 //! its JSON goes into a header. Nothing is lost either way.
 
 use ledgerline_api::erased::{read_headers, write_headers};
-use ledgerline_formats::{Encoded, Encoder, ResultParts, Target};
+use ledgerline_formats::{Encoded, Encoder, ResultParts, Rules, Target};
 use ledgerline_protocol::OutputRecord;
 
 const MISFIT_HEADER: &[u8] = b"ledgerline-misfit";
@@ -19,8 +19,12 @@ pub(crate) struct RecordEncoder {
 }
 
 impl RecordEncoder {
-    pub fn new(has_older_records: bool) -> RecordEncoder {
-        RecordEncoder { encoder: Encoder::new(has_older_records), headers: Vec::new(), misfits: 0 }
+    pub fn new(has_older_records: bool, rules: Rules) -> RecordEncoder {
+        RecordEncoder {
+            encoder: Encoder::new(has_older_records, rules),
+            headers: Vec::new(),
+            misfits: 0,
+        }
     }
 
     /// How many records have not fitted whole since the last call.

@@ -96,8 +96,9 @@ fn make_answers(
     let mut results = ResultPile::new(&setup.spill, setup.batch_share_bytes());
     let (mut kept_runs, mut json, mut headers) = (all_runs.iter(), Vec::new(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
-    let mut parcels = Parcels::new(setup, (epoch, lane), declared.has_older_records);
-    let mut encoder = RecordEncoder::new(declared.has_older_records);
+    let mut parcels =
+        Parcels::new(setup, (epoch, lane), (declared.has_older_records, declared.rules));
+    let mut encoder = RecordEncoder::new(declared.has_older_records, declared.rules);
     let (mut compact, mut members) = (CompactWriter::new(publishes), Vec::new());
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
@@ -140,9 +141,10 @@ fn make_answers(
                     parcels.add(outcome.emitted, writes, position)?;
                 }
                 if let Status::Rejected { reason } = outcome.status {
-                    answers.streams.entry(stream).or_default().count_rejections(reason, 1);
+                    let label = setup.application.streams()[usize::from(stream.0)].label_of(reason);
+                    answers.streams.entry(stream).or_default().count_rejections(label, 1);
                     if let Some((id, (event, _))) = dead_letters.zip(event.as_ref())
-                        && pass_on::is_fault(reason)
+                        && OutcomeFrame(frame).is_fault()
                     {
                         json.clear();
                         result.write(&mut json);

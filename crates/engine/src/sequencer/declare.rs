@@ -1,5 +1,6 @@
 //! What a sequencer keeps of a batch once its events are declared, to make their answers of.
 
+use ledgerline_api::erased::Rules;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Partition, Spillable, Ticket};
@@ -19,6 +20,7 @@ pub(crate) struct Declared {
     pub(crate) gets_receipt: bool,
     /// As [`Batch::has_older_records`].
     pub(crate) has_older_records: bool,
+    pub(crate) rules: Rules,
     /// As [`Batch::sums_outcomes`].
     pub(crate) sums_outcomes: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
@@ -40,6 +42,7 @@ impl Declared {
             batch_bytes: batch.expanded_bytes(),
             gets_receipt: batch.gets_receipt(),
             has_older_records: batch.has_older_records,
+            rules: batch.rules,
             sums_outcomes: batch.sums_outcomes,
             publishes: setup.settings.publishes || batch.topics.is_some(),
             runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),

@@ -1,25 +1,8 @@
 //! What passes from an event's record to its result, and to its dead letter.
 
-use ledgerline_api::Rejection;
 use ledgerline_api::erased::write_headers;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{OutputRecord, Partition};
-
-/// The reasons that say that an event could not be run, and not that its rules refused it.
-const FAULTS: [&str; 8] = [
-    Rejection::MALFORMED,
-    Rejection::TOO_LARGE,
-    Rejection::TOO_MANY_KEYS,
-    Rejection::TOO_MANY_LOOK_UPS,
-    Rejection::UNDECLARED_ACCESS,
-    Rejection::ENCODING_FAILED,
-    Rejection::PANICKED,
-    "poison",
-];
-
-pub(super) fn is_fault(reason: &str) -> bool {
-    FAULTS.contains(&reason)
-}
 
 /// The record's headers that have one of these names.
 #[inline]

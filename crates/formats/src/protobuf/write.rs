@@ -6,7 +6,7 @@ use super::{Field, Kind, Meaning, Message, Schema, Shape};
 use crate::value::{Value, fit};
 use crate::walk::Walk;
 use crate::wire::{put_varint, put_zigzag};
-use crate::{Misfit, decimal};
+use crate::{Misfit, Rules, decimal};
 
 type Written<'s> = Result<(), Misfit<'s>>;
 
@@ -57,9 +57,15 @@ impl Schema {
                 let mut chosen = Vec::<&Field>::new();
                 for field in &of.fields {
                     let value = members.get(&field.name).inspect(|_| taken += 1);
-                    let Some(value) = value.filter(|it| !it.is_null()) else {
+                    let is_null = value.is_some_and(Value::is_null);
+                    let Some(value) = value.filter(|_| !is_null) else {
                         if field.shape == Shape::Required {
                             return Err(Misfit::WRONG_TYPE.within(&field.name));
+                        }
+                        // A reader would take it for zero, or for empty.
+                        let has_presence = matches!(field.shape, Shape::Optional | Shape::OneOf(_));
+                        if is_null && !has_presence && rules >= Rules::Fourth {
+                            walk.lose(field.name.as_bytes());
                         }
                         continue;
                     };

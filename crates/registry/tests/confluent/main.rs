@@ -15,7 +15,7 @@ use ledgerline_api::{
     Application, Codec, Decimal, Event, Fields, Harness, Keys, Rejection, Timestamp, Transaction,
     Uuid,
 };
-use ledgerline_formats::{Decoder, Encoder, Schema, Target};
+use ledgerline_formats::{Decoder, Encoder, Rules, Schema, Target};
 use ledgerline_registry::Language::{Avro, Protobuf};
 use ledgerline_registry::compile;
 use rand::rngs::SmallRng;
@@ -141,11 +141,25 @@ fn a_float_arrives_with_the_digits_that_it_prints() {
             );
         }
         let mut replay = Decoder::default();
-        replay.rules = ledgerline_formats::Rules::Third;
+        replay.rules = Rules::Third;
         let sent = record(19.99);
         let replayed = Fields::of(replay.decode(&schema, &sent).unwrap()).unwrap().to_json();
         assert_eq!(replayed.unwrap(), br#"{"x":19.989999771118164}"#);
     }
+}
+
+#[test]
+fn a_null_that_protobuf_would_show_as_zero_is_named() {
+    let text = "syntax = \"proto3\"; message M { int64 plain = 1; optional int64 maybe = 2; repeated int64 all = 3; M inner = 4; }";
+    let schema = compile(Protobuf, &[text]).unwrap();
+    let target = Target { id: 1, schema, message: vec![0], leaves_out: Vec::new() };
+    let left_out = |rules, json: &str| {
+        Encoder::new(false, rules).encode(&target, json.as_bytes()).unwrap().left_out
+    };
+    assert_eq!(left_out(Rules::Fourth, r#"{"plain":null}"#).as_deref(), Some("plain"));
+    assert_eq!(left_out(Rules::Fourth, r#"{"all":null}"#).as_deref(), Some("all"));
+    assert_eq!(left_out(Rules::Fourth, r#"{"maybe":null,"inner":null}"#), None);
+    assert_eq!(left_out(Rules::Third, r#"{"plain":null}"#), None);
 }
 
 #[test]

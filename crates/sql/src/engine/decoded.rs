@@ -17,6 +17,7 @@ pub(super) enum Shape {
     Record { name: &'static str, names: &'static [&'static str], fields: Vec<Shape> },
     List(Box<Shape>),
     Integer,
+    Numeric,
     Scalar,
 }
 
@@ -39,6 +40,7 @@ impl Shape {
             Kind::Row(composite) => Shape::of_record(&composite.name, &composite.fields),
             Kind::Array(element) => Shape::List(Shape::of(element).into()),
             Kind::Integer | Kind::Bigint => Shape::Integer,
+            Kind::Numeric(_) => Shape::Numeric,
             _ => Shape::Scalar,
         }
     }
@@ -47,6 +49,15 @@ impl Shape {
         let mut json = Vec::new();
         event.deserialize_seed(Writer { shape: self, json: &mut json }).map(|()| json)
     }
+}
+
+/// A decimal in the spelling that `numeric` takes, with its scale. Protobuf also allows `+2.5`, `.5` and `5.`.
+fn plain_decimal(text: &str) -> Option<String> {
+    let sign = if text.starts_with('-') { "-" } else { "" };
+    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let point = if fraction.is_empty() { "" } else { "." };
+    (whole.len() + fraction.len() > 0).then(|| format!("{sign}0{whole}{point}{fraction}"))
 }
 
 /// Writes one value. One of the wrong type is left for the reader of JSON to refuse, which names its input.
@@ -74,7 +85,7 @@ impl<'de> DeserializeSeed<'de> for Writer<'_> {
         match *self.shape {
             Shape::Record { name, names, .. } => value.deserialize_struct(name, names, self),
             Shape::Integer => value.deserialize_i64(self),
-            Shape::List(_) | Shape::Scalar => value.deserialize_any(self),
+            Shape::List(_) | Shape::Numeric | Shape::Scalar => value.deserialize_any(self),
         }
     }
 }
@@ -103,7 +114,8 @@ impl<'de> Visitor<'de> for Writer<'_> {
     }
 
     fn visit_str<E>(self, value: &str) -> Result<(), E> {
-        self.write(value)
+        let plain = matches!(self.shape, Shape::Numeric).then(|| plain_decimal(value)).flatten();
+        self.write(plain.as_deref().unwrap_or(value))
     }
 
     /// A `numeric` takes no exponent.

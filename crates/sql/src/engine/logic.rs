@@ -167,6 +167,10 @@ impl StreamLogic for SqlLogic {
         })
     }
 
+    fn is_constant(&self, reason: &str) -> bool {
+        self.stream.reason_parameter.is_none() || self.linked.constant_reasons.contains(reason)
+    }
+
     fn runner(&self) -> Box<dyn StreamRunner> {
         Box::new(SqlRunner { logic: *self, arena: Arena::default(), stored_key: Vec::new() })
     }

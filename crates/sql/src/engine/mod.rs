@@ -6,6 +6,7 @@
 mod decoded;
 mod logic;
 mod packed;
+mod reasons;
 mod rows;
 mod scans;
 mod stored;
@@ -36,6 +37,7 @@ struct Linked {
     tables: Vec<Option<StoredTable>>,
     /// The table that holds the entries of each index.
     indexes: Vec<TableId>,
+    constant_reasons: HashSet<String>,
 }
 
 impl Linked {
@@ -157,8 +159,10 @@ fn link(name: &str, source: SqlSource, mut program: Program) -> Compiled<Applica
     let tables = tables.map(|(table, at)| Some(StoredTable::new(id_of(Holding::Rows(at))?, table)));
     let tables = tables.collect();
     let indexes = (0..program.indexes.len()).filter_map(|at| id_of(Holding::Entries(at))).collect();
+    let constant_reasons = reasons::constant_in(&source.text, &program);
     // The engine's names are constants, and a process compiles each version about once.
-    let linked: &'static Linked = Box::leak(Box::new(Linked { program, tables, indexes }));
+    let linked: &'static Linked =
+        Box::leak(Box::new(Linked { program, tables, indexes, constant_reasons }));
     let program = &linked.program;
 
     let mut budget = INLINING_BUDGET;

@@ -1,6 +1,6 @@
 //! The evaluator's view of one transaction. A [`Slot`] is the engine's index of a key.
 
-use ledgerline_api::erased::{self, EventRows, KEY_PREFIX_BYTES, MAX_KEY_BYTES};
+use ledgerline_api::erased::{self, EventRows, KEY_PREFIX_BYTES, MAX_KEY_BYTES, Rules};
 use ledgerline_api::{Output, Rejection, Timestamp};
 use serde_json::value::RawValue;
 
@@ -14,12 +14,13 @@ const FEW_ROWS: usize = 8;
 /// That of every key which is too long to be stored.
 const NO_SLOT: Slot = Slot(usize::MAX);
 /// A stored name follows its length, and has a leading `~` doubled.
-const MAX_TIMER_NAME_BYTES: usize = MAX_KEY_BYTES - KEY_PREFIX_BYTES - 3;
+const MAX_TIMER_NAME_BYTES: usize = MAX_KEY_BYTES - KEY_PREFIX_BYTES - 2;
 
 pub(super) type Failure = &'static str;
 
 pub(super) fn fits_timer(name: &str) -> bool {
-    name.len() <= MAX_TIMER_NAME_BYTES
+    let counts_tilde = name.starts_with('~') || Rules::current() < Rules::Fourth;
+    name.len() + usize::from(counts_tilde) <= MAX_TIMER_NAME_BYTES
 }
 
 /// An output whose records are JSON already.

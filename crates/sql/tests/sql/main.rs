@@ -11,6 +11,7 @@ mod memory;
 mod new_files;
 mod postgres;
 mod random;
+mod reasons;
 mod refusals;
 mod steps;
 mod versions;

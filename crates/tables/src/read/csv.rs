@@ -99,11 +99,16 @@ impl<'a> CsvFile<'a> {
     pub fn parse(
         &self,
         chunk: &Chunk,
-        is_export: bool,
+        (is_export, nullable): (bool, Option<&[String]>),
         mut visit: impl FnMut(u64, &[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         let (mut lines, table) = (chunk.lines(self.separator), self.table);
         let (mut fields, mut key, mut value) = (Vec::new(), Vec::new(), Vec::new());
+        let is_null_if_empty = |column: &Column| {
+            nullable.map_or(column.nullable, |names| names.iter().any(|name| name == column.name))
+        };
+        let columns =
+            Vec::from_iter(table.columns().iter().map(|column| (column, is_null_if_empty(column))));
         while lines.has_more() {
             let (number, is_quoted) = (lines.line, lines.is_at_quote());
             let mistake = |place: usize, problem: &str| {
@@ -126,8 +131,8 @@ impl<'a> CsvFile<'a> {
             }
             let encoded = self.check_shape(&fields, is_export).map_err(|(at, it)| mistake(at, &it));
             let encoded = encoded.and_then(|()| {
-                let cells = (table.columns().iter().zip(&self.sources))
-                    .map(|(column, source)| self.cell(column, source, &fields));
+                let cells = (columns.iter().zip(&self.sources))
+                    .map(|(&column, source)| self.cell(column, source, &fields));
                 let encoded = table.encode(cells, &mut key, &mut value);
                 encoded.map_err(|error| self.part.mistake(number, error.column, error.problem))
             });
@@ -143,7 +148,12 @@ impl<'a> CsvFile<'a> {
     }
 
     #[inline]
-    fn cell<'c>(&self, column: &Column, source: &Source<'c>, fields: &'c [Field]) -> Cell<'c> {
+    fn cell<'c>(
+        &self,
+        (column, is_null_if_empty): (&Column, bool),
+        source: &Source<'c>,
+        fields: &'c [Field],
+    ) -> Cell<'c> {
         let place = match *source {
             Source::Folder(cell) => return cell,
             Source::File(place) => place,
@@ -155,7 +165,7 @@ impl<'a> CsvFile<'a> {
             text => text,
         };
         match text {
-            None if column.nullable => Cell::Null,
+            None if is_null_if_empty => Cell::Null,
             text => cells::spelled(column, text.unwrap_or_default()),
         }
     }
@@ -181,7 +191,7 @@ impl<'a> CsvFile<'a> {
         }
         for &(place, column) in &self.bytes {
             // Bare digits could as well be text or base64.
-            let cell = self.cell(column, &Source::File(place), fields);
+            let cell = self.cell((column, column.nullable), &Source::File(place), fields);
             if matches!(cell, Cell::Text(text) if !text.is_empty() && !text.starts_with(r"\x")) {
                 return Err((place, r"write bytes as `\x` and hexadecimal digits".into()));
             }

@@ -84,6 +84,8 @@ pub(crate) struct Parts<'a> {
     pub table: &'a TableSchema,
     /// An export has no lines but rows, however they look.
     pub is_export: bool,
+    /// The columns in which an empty field is null, if the table that wrote the files has said so.
+    pub nullable: Option<&'a [String]>,
 }
 
 /// What one thread reads at a time.
@@ -112,7 +114,9 @@ impl<'a> Parts<'a> {
                 visit(state, ReadRow { part, number, key, value })
             };
             match piece? {
-                Piece::Lines(file, chunk) => file.parse(&chunk, self.is_export, visit),
+                Piece::Lines(file, chunk) => {
+                    file.parse(&chunk, (self.is_export, self.nullable), visit)
+                }
                 Piece::RowGroup(file, group) => {
                     file.scan(open, group, visit).inspect(|()| progress.inc(group.bytes))
                 }

@@ -159,3 +159,15 @@ fn a_row_that_fitted_before_a_column_was_added_is_exported_and_loads_again() {
         assert!(reload(both(), &csv(1), format).unwrap_err().contains("the limit is"));
     }
 }
+
+#[test]
+fn empty_text_and_null_stay_apart_though_a_column_gains_or_loses_null() {
+    let required = || version::<u64, One<String>>(1, "t");
+    let optional = || version::<u64, One<Option<String>>>(1, "t");
+    for format in [Format::Csv, Format::Parquet] {
+        let loaded = reload((required(), optional()), "id,value\n1,\n", format);
+        assert_eq!(loaded.unwrap(), "id,value\n1,\"\"\n");
+        let refusal = reload((optional(), required()), "id,value\n1,\n", format).unwrap_err();
+        assert!(refusal.contains("field `value`"), "{refusal}");
+    }
+}

@@ -277,5 +277,9 @@ impl StreamSchema {
             writes.undo();
         }
         writes.emits.attach_to(outcome);
+        let is_rejected = outcome.first().is_some_and(|flags| flags & outcome::IS_REJECTED != 0);
+        if is_rejected && keeps_writes && event.rules >= Rules::Fourth {
+            outcome::note_kept_writes(outcome);
+        }
     }
 }

@@ -26,6 +26,12 @@ pub trait StreamLogic: Any + Send + Sync {
         None
     }
 
+    /// Whether a rejection's reason is written in the application or in the engine, and not made from data.
+    fn is_constant(&self, reason: &str) -> bool {
+        let _ = reason;
+        true
+    }
+
     /// What applies this stream's events in one frame after another.
     fn runner(&self) -> Box<dyn StreamRunner>;
 

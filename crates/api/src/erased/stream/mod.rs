@@ -96,6 +96,11 @@ impl StreamSchema {
         self.outcomes
     }
 
+    /// What metrics call one of its rejections. No label may hold anything from a row or an event.
+    pub fn label_of<'r>(&self, reason: &'r str) -> &'r str {
+        if self.logic.is_constant(reason) { reason } else { "other" }
+    }
+
     /// Whether its events may be [parsed ahead](crate::ApplicationBuilder::parse_ahead).
     #[inline]
     pub fn parses_ahead(&self) -> bool {

@@ -154,6 +154,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [one-heir](one-heir.md): only a ledger's first backup takes over unaided, and what no lease or token can detect.
+- [cold-starts](cold-starts.md): why a ledger that was down for a minute waits for its backup.
 - [where-a-successor-begins](where-a-successor-begins.md): it skips only what Kafka was seen to hold, and why the marks will not do.
 - [every-moment](every-moment.md): restoring the moments after a hotfix or accepted changes, and before an added index.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
@@ -176,6 +177,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [label-and-seal](label-and-seal.md): RocksDB lists the labels that describe it, so that an old one is refused.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+- [the-receivers-room](the-receivers-room.md): the hub and the owners bound the sum of all lanes' epochs, and no payload changes.
 - [open-files-and-room](open-files-and-room.md): files that follow the size and not the age, and restores that look at the disk.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 

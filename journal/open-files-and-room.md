@@ -27,7 +27,7 @@ Files of over 16 MiB of rows get no such key, so a journal under a heavy load is
 A table's size in the checkpoint store is a poor guide to its size on a node. A busy table's layers can be sixty times its rows, and a refusal
 must never strike a ledger that would fit. A node's own tables are a poor guide too, as up to half of them can be waste, and a new node has none.
 
-So a restore measures what its first pieces of each table have written, and projects that onto the rest. A piece has at most about 48 MiB. The projection leaves
+So a restore measures what the first ninth of each table has written, and projects that onto the rest, but never as more than the rest takes in the store. The projection leaves
 out pieces that are being loaded and tables that have not begun, so it errs towards going on. That alone was not enough: in the finder's script the first pieces
 ran side by side, and left 1 MiB. So each thread also looks at the disk after every MiB of rows.
 

@@ -14,3 +14,7 @@ tables first, which needs no room. [The options](../open-files-and-room.md).
 **What is left.** A node that only gives rows away still loads the rest again, so such a resize is refused where it could fit.
 
 **The test.** `a_resize_that_would_take_the_room_for_serving_is_refused_and_one_that_fits_is_not`.
+
+**The fix's own bug.** An independent test of it, by a model, had a resize cancelled that fitted six times over. A tenant of one row was loaded first, grew tenfold as a sorted
+file, and was taken as the measure. Now a table's pieces speak for the rest only once they are an eighth of it, and never for growth
+(`only_a_fair_part_of_a_table_speaks_for_the_rest_and_never_for_growth`).

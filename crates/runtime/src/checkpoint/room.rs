@@ -2,7 +2,7 @@
 //!
 //! What a table takes in the checkpoint store says little of what it takes here, as layers replace each other's
 //! rows and are compressed otherwise. So the first pieces that are loaded give the measure for the rest. Slots
-//! are hashed, so those are a fair sample.
+//! can differ much, as a parent's rows share one, so that measure errs towards going on.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 /// What a node that serves needs for its next checkpoints, beside one part in so many of its tables.
 const LEAST_RESERVE_BYTES: u64 = 16 << 20;
 const RESERVE_PARTS: u64 = 8;
+/// A table's loaded pieces speak for the rest once they are one part in so many of that.
+const MEASURED_PARTS: u64 = 8;
 
 /// A restore would not fit on the disk.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -86,10 +88,15 @@ struct Tally {
 }
 
 impl Tally {
-    /// What pieces of so many bytes will take on the disk. It is 0 until one has shown that.
+    /// The least that pieces of so many bytes will take on the disk. It is 0 until enough have shown that. No
+    /// growth is assumed, since a tiny or very regular piece grows many times more than the others.
     fn on_disk(&self, bytes: u64) -> u64 {
-        let scaled = u128::from(bytes) * u128::from(self.written_bytes);
-        scaled.checked_div(self.loaded_bytes.into()).unwrap_or(0) as u64
+        let unmeasured_bytes = self.waiting_bytes + self.loading_bytes;
+        if self.loaded_bytes <= unmeasured_bytes / MEASURED_PARTS {
+            return 0;
+        }
+        let scaled = u128::from(bytes) * u128::from(self.written_bytes.min(self.loaded_bytes));
+        (scaled / u128::from(self.loaded_bytes)) as u64
     }
 }
 
@@ -131,13 +138,11 @@ impl Gauge {
         Ok(())
     }
 
-    /// It counts from an empty folder. A table that has not been measured counts as in the checkpoint store.
+    /// It counts from an empty folder.
     pub fn refusal(&self) -> NoRoom {
         let used_bytes = self.held_bytes + self.sum(|tally| tally.written_bytes);
-        let missing_bytes = self.sum(|tally| match tally.waiting_bytes + tally.loading_bytes {
-            bytes if tally.loaded_bytes == 0 => bytes,
-            bytes => tally.on_disk(bytes),
-        });
+        let missing_bytes =
+            self.sum(|tally| tally.on_disk(tally.waiting_bytes + tally.loading_bytes));
         NoRoom {
             folder: self.room.folder.clone(),
             needed_bytes: (used_bytes + missing_bytes).max(self.had_bytes.saturating_add(1 << 20)),
@@ -151,5 +156,23 @@ impl Gauge {
 
     fn edit(&self, piece: &Piece, edit: impl FnOnce(&mut Tally)) {
         edit(self.tables.lock().entry(piece.table).or_default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fair_part_of_a_table_speaks_for_the_rest_and_never_for_growth() {
+        let rest_on_disk = |loaded_bytes, written_bytes| {
+            let tally =
+                Tally { waiting_bytes: 8000, loading_bytes: 0, loaded_bytes, written_bytes };
+            tally.on_disk(tally.waiting_bytes)
+        };
+        assert_eq!(rest_on_disk(0, 0), 0);
+        assert_eq!(rest_on_disk(80, 1100), 0, "a piece of one row");
+        assert_eq!(rest_on_disk(2000, 50_000), 8000, "rows that compress well by columns");
+        assert_eq!(rest_on_disk(2000, 500), 2000, "layers that replace each other");
     }
 }

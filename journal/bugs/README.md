@@ -494,3 +494,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A region that returned after a failover answered beside its heir](returning-region-answers.md)
 - [A reader with another history's offset skipped records](foreign-offsets-skip-records.md)
 - [Timers fired early after a reboot or a restore with a fast clock](timers-fire-early-after-a-reboot.md)
+- [A renamed stream ran its whole source again](renamed-stream-runs-its-source-again.md)
+- [A shorter lease counted while a node still held the longer one](shorter-lease-counts-too-early.md)
+- [Moving the lease to another backup stalled the ledger](moving-the-lease-stalls.md)
+- [A follower deleted another backup's files in a further location](follower-deletes-in-a-further-location.md)
+- [A repeated `init` ignored another `--start`](repeated-init-ignores-start.md)
+- [A copy trimmed its original's sources](copy-trims-the-originals-sources.md)

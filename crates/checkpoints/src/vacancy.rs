@@ -9,9 +9,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::objects::Objects;
-use super::{CheckpointStore, CheckpointStoreError, IDENTITY, LAYERS, Result, document, scratch};
+use super::{
+    CheckpointStore, CheckpointStoreError, DATA, IDENTITY, LAYERS, Result, TOPICS, document,
+    scratch,
+};
 
 const CLAIM: &str = "creating.json";
+const BACKUP_MARK: &str = "locations/backup";
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Claim {
@@ -65,6 +69,29 @@ impl CheckpointStore {
         Ok(())
     }
 
+    /// Marks each location but the first as that of the backup with this `token`, whose follower deletes
+    /// whatever it does not need there. An unmarked one must be empty, unless the backup `has_begun`, as
+    /// those of earlier releases have no marks.
+    pub async fn claim_for_backup(&self, token: u64, has_begun: bool) -> Result<()> {
+        for (index, location) in self.objects.once().apart().enumerate().skip(1) {
+            let own = format!("location {} of backup {token:016x}\n", index + 1);
+            // The mark is read last, as a second follower may write it and its files meanwhile.
+            let found = match has_begun {
+                true => location.any_object(is_bulk_data).await?,
+                false => location.any_object(scratch::is_scratch).await?,
+            };
+            let mark = match (location.get(BACKUP_MARK).await?, found) {
+                (Some(mark), _) => mark,
+                (None, Some(path)) => return Err(not_the_backups(&location, &path)),
+                (None, None) => location.create(BACKUP_MARK, own.clone().into()).await?,
+            };
+            if mark != own {
+                return Err(not_the_backups(&location, BACKUP_MARK));
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the claims, once the identity exists.
     pub(super) async fn release_claims(&self) -> Result<()> {
         for location in self.objects.apart() {
@@ -72,6 +99,20 @@ impl CheckpointStore {
         }
         Ok(())
     }
+}
+
+/// Whether any store may have this object in a location other than its first.
+fn is_bulk_data(path: &str) -> bool {
+    let folder = path.split('/').next();
+    folder == Some(DATA) || folder == Some(TOPICS) || scratch::is_scratch(path)
+}
+
+fn not_the_backups(location: &Objects, path: &str) -> CheckpointStoreError {
+    CheckpointStoreError::Refused(format!(
+        "{} is not empty, and is not this location of this backup: it holds {path}. The follower \
+         would delete what is there; name an empty location under [[checkpoints.more]]",
+        location.locate("")
+    ))
 }
 
 fn not_empty(location: &Objects, path: &str) -> CheckpointStoreError {

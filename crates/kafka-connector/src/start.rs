@@ -56,7 +56,8 @@ impl Prepared {
         let (client, names) = (config.client()?, &self.names);
         let mut starts = Vec::new();
         for (stream, schema) in names.streams().zip(application.streams()) {
-            let (topic, old) = (names.source(stream), exported.get(&*schema.name));
+            let topic = names.source(stream);
+            let old = self.positions_in(exported, topic, &schema.name);
             let is_absent = !self.identity.topic_ids.contains_key(topic);
             if let Some(old) = old.filter(|_| is_absent && start == Some(Start::Export)) {
                 bail!("{}. {IF_GONE}", other_topic(topic, old));
@@ -70,7 +71,7 @@ impl Prepared {
             let unknown =
                 || format!("a broker is behind on the partitions of `{topic}`; try again");
             let topic_id = &self.identity.topic_ids[topic];
-            let exported = exported.get(&*schema.name);
+            let exported = self.positions_in(exported, topic, &schema.name);
             let same = exported.filter(|it| it.topic_id == *topic_id);
             // A partition that is left out would be read from offset 0.
             let last = same.and_then(|it| it.partitions.iter().rfind(|(_, at)| at.offset > 0));
@@ -91,6 +92,19 @@ impl Prepared {
             }
         }
         Ok(starts)
+    }
+
+    /// What an export says of the `topic` that a `stream` reads. A changed application may have given
+    /// that stream another name, so the topic comes first.
+    fn positions_in<'a>(
+        &self,
+        exported: &'a SourcePositions,
+        topic: &str,
+        stream: &str,
+    ) -> Option<&'a TopicPositions> {
+        let id = self.identity.topic_ids.get(topic);
+        let same = exported.values().find(|old| Some(&old.topic_id) == id);
+        same.or(exported.get(stream)).or(exported.values().find(|old| old.topic == topic))
     }
 }
 

@@ -40,7 +40,7 @@ pub use self::export::{CsvStream, check_export, export, export_newest, export_ne
 pub use self::generate::generate_share;
 pub use self::import::{are_tables_gone, digest_of_tables, import, scan_starting_table};
 pub use self::index::{indexer, try_index};
-pub use self::origin::{Origin, StoreAddress};
+pub use self::origin::{Origin, StoreAddress, topics_in_use};
 pub use self::out_folder::commit_generated;
 pub use self::selection::Selection;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};

@@ -25,6 +25,9 @@ pub struct Origin {
     /// The locations of its checkpoint store. Exports of backups and of earlier releases name none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub store: Vec<StoreAddress>,
+    /// As [`topics_in_use`]. Exports of earlier releases do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topics_in_use: Option<Vec<String>>,
     /// What else earlier releases wrote. Only the checksum needs it.
     #[serde(flatten)]
     retired: Map<String, Value>,
@@ -69,10 +72,17 @@ impl StoreAddress {
     }
 }
 
+/// The names of a ledger's topics in an outside Kafka, unless it has ended.
+pub fn topics_in_use(identity: &Identity) -> Option<Vec<String>> {
+    let kafka = identity.kafka.as_ref().filter(|_| !identity.configuration.has_ended)?;
+    Some(kafka.topic_ids.keys().cloned().collect())
+}
+
 impl Origin {
     /// That of the tables of a checkpoint, from which this identity holds.
     pub fn of(identity: &Identity, checkpoint: &Checkpoint, store: &[StoreAddress]) -> Origin {
         Origin {
+            topics_in_use: topics_in_use(identity),
             ledger: format!("{:016x}", identity.ledger),
             version: Some(identity.configuration.version),
             producers: checkpoint.lanes[0].earlier_producers.and_own_through(checkpoint.epoch),

@@ -142,6 +142,8 @@ impl Follower {
         let backup =
             Backup::open_or_begin(location, &identity, settings.has_chosen_on_lease).await?;
         if !backup.is_fence_begun().await? {
+            let has_begun = !backup.stretches().await?.is_empty();
+            backup.store.claim_for_backup(backup.token().unwrap_or(0), has_begun).await?;
             backup.files.mend_copies().await?;
         }
         let (publishes, (totals, has_reported)) = (identity.kafka.is_some(), Default::default());

@@ -499,3 +499,25 @@ async fn starting_from_an_export_refuses_a_gap_that_it_lacks_unless_told_to_skip
     let node = ledger.following().await;
     assert_eq!(node.events_until(&mut { START }, "g").len(), 5);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_has_another_name_than_in_the_export_goes_on_in_its_topic() {
+    let ledger = Ledger::new().await;
+    ledger.producer(&[]).send(0, &["applied", "waiting"]);
+    let Ledger { config, application, .. } = &ledger;
+    let store = ledger.checkpoint_store();
+    let prepared = kafka::prepare(config, (application, &ledger.layout), &store).await.unwrap();
+    let start_in = async |topic_id: &str| {
+        let positions = ledgerline_tables::TopicPositions {
+            topic: ledger.source().to_owned(),
+            topic_id: topic_id.into(),
+            partitions: [(0, Position::new(0, 1))].into(),
+            is_trimmed: true,
+        };
+        let exported = [("former".to_owned(), positions)].into();
+        prepared.starts_at(config, application, Some(kafka::Start::Export), &exported, &store).await
+    };
+    let starts = start_in(&prepared.identity.topic_ids[ledger.source()]).await.unwrap();
+    assert_eq!(starts[0].1.offset, 1);
+    assert_says(start_in("that of a mirror's original").await.unwrap_err(), &["is not the one"]);
+}

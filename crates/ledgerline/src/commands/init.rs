@@ -8,7 +8,8 @@ use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::{Config, NO_LOG_SERVERS, check_topics};
 use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
 use ledgerline_runtime::creation::{
-    CreationPlan, NewLedger, Provenance, StartingPoint, Succession, fix_topics, load, open_store,
+    CreationPlan, NewLedger, Provenance, StartingPoint, Succession, check_same_start, fix_topics,
+    load, open_store,
 };
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
@@ -81,6 +82,7 @@ impl Init {
         let identity = checkpoint_store.current_identity().await?;
         identity.check(application, config)?;
         identity.check_not_ended()?;
+        check_same_start(checkpoint_store, self.start).await?;
         checkpoint_store.check_servers().await?;
         identity.check_layout(application, config)?;
         match restored {

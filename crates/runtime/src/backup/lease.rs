@@ -83,6 +83,19 @@ pub struct LeaseRequest {
     pub clock: u64,
     /// What that clock reads.
     pub reading_ms: u64,
+    /// The token of the backup whose lease the node holds. Earlier releases do not say.
+    #[serde(default)]
+    pub backup: Option<u64>,
+    /// That lease's length. Earlier releases say 0.
+    #[serde(default)]
+    pub seconds: u64,
+}
+
+impl LeaseRequest {
+    /// A node that cannot read its store may still hold an earlier lease, which may be longer.
+    fn is_bound_by(&self, terms: &Terms) -> bool {
+        (self.backup, self.seconds) == (terms.token, terms.seconds)
+    }
 }
 
 /// A node's side.
@@ -150,7 +163,8 @@ impl Lease {
     pub fn describe(&self, status: &mut Status) {
         let Some(held) = &mut *self.0.lock() else { return };
         let reading_ms = held.stopwatch.read().as_millis() as u64;
-        status.lease = Some(LeaseRequest { clock: held.clock, reading_ms });
+        let Terms { token, seconds, .. } = held.terms;
+        status.lease = Some(LeaseRequest { clock: held.clock, reading_ms, backup: token, seconds });
         if held.has_lapsed() {
             status.problems.push(format!(
                 "it has no lease from the backup {}, and answers nothing. Start `backup follow`, or \
@@ -322,9 +336,13 @@ async fn renew(
     ensure!(!backup.is_fence_begun().await?, "the backup is fenced");
     let requests = Vec::from_iter(answers.iter().flatten().copied());
     ensure!(!requests.is_empty(), "no node has asked for it at its HTTP address yet");
+    // All followers write the same file, so one whose lease has been replaced would undo the renewals.
+    let binding = binding_terms(store, Some(terms.clone())).await?;
+    ensure!(binding.as_ref() == Some(terms), "the ledger's lease is no longer from this backup");
     let number = backup.witness_renewal(store).await?;
     let number = number.ok_or_else(|| NotTheGrantor(backup.url().into()))?;
-    let are_all_bound = requests.len() == answers.len();
+    let are_all_bound =
+        answers.iter().all(|answer| answer.is_some_and(|request| request.is_bound_by(terms)));
     let renewal = Renewal { terms: terms.clone(), requests, number };
     ensure!(store.identity_in(0).await?.ledger == backup.ledger(), "it is another ledger's backup");
     store.files().once().put(RENEWAL, Files::encode(&renewal)).await?;
@@ -335,4 +353,31 @@ async fn renew(
         *is_recorded = true;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{NodeId, ShardId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_counts_as_bound_only_by_the_terms_that_it_has_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = folder.path().display().to_string();
+        let store =
+            CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() }).unwrap();
+        let held = Terms { backup: "first".into(), token: Some(1), seconds: 120 };
+        store.files().put(TERMS, Files::encode(&held)).await.unwrap();
+        let lease = Lease::default();
+        lease.look(&store).await.unwrap();
+        let node = NodeId { shard: ShardId(0), replica: 0 };
+        let mut status = Status::new("node", node, &tallyway::application().into());
+        lease.describe(&mut status);
+
+        let request = status.lease.unwrap();
+        assert!(request.is_bound_by(&held));
+        assert!(!request.is_bound_by(&Terms { token: Some(2), ..held.clone() }));
+        assert!(!request.is_bound_by(&Terms { seconds: 10, ..held }));
+    }
 }

@@ -12,7 +12,7 @@ use ledgerline_checkpoints::{
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{CheckpointsConfig, LedgerSettings, Tuning};
 use ledgerline_protocol::{Claim, Epoch};
-use ledgerline_tables::checkpoint_to_copy;
+use ledgerline_tables::{checkpoint_to_copy, topics_in_use};
 use tokio::task::spawn_blocking;
 
 use super::Restore;
@@ -183,10 +183,9 @@ impl Predecessor {
         Ok(self.takes_over() || self.identity().await?.configuration.has_ended)
     }
 
-    /// Whether the new ledger may trim the original's sources. A drill must not delete records that the
-    /// heir may need. But a store is also continued when its order log is lost, and never ends.
-    pub(crate) async fn leaves_its_sources(&self) -> Result<bool> {
-        Ok(matches!(self, Predecessor::Store(_)) || self.is_original_gone().await?)
+    /// The original's topics in an outside Kafka, unless it is gone.
+    pub(crate) async fn topics_in_use(&self) -> Result<Option<Vec<String>>> {
+        Ok(topics_in_use(&self.identity().await?).filter(|_| !self.takes_over()))
     }
 
     /// What an outside Kafka was seen to hold, if anybody has looked.

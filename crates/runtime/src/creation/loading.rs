@@ -56,8 +56,7 @@ pub async fn load(new: NewLedger<'_>, from: BareTables) -> Result<()> {
         if past.positions != first_seen.positions && new.start != Some(Start::Latest) {
             topics.begin_after(past.positions).await?;
         }
-        // The old ledger no longer uses sources whose results topics this one can claim.
-        created = Some(topics.create(true).await?);
+        created = Some(topics.create(past.origin.topics_in_use.as_deref()).await?);
     }
     let (kafka, starts) = created.unzip();
     let identity = Identity { ledger: new.id, layout, ..Identity::draw(version, config, kafka) };

@@ -22,7 +22,7 @@ use ledgerline_kafka_connector::Start;
 pub use self::loading::{BareTables, load};
 pub use self::provenance::{CreationPlan, Provenance, StartingPoint, open_store};
 pub use self::succession::Succession;
-pub use self::topics::fix_topics;
+pub use self::topics::{check_same_start, fix_topics};
 
 /// A ledger that is about to be created.
 #[derive(Clone, Copy)]

@@ -52,7 +52,7 @@ impl<'a> Succession<'a> {
         let Succession { predecessor, new, topics, .. } = self;
         let mut created = None;
         if let Some(topics) = topics {
-            created = Some(topics.create(predecessor.leaves_its_sources().await?).await?);
+            created = Some(topics.create(predecessor.topics_in_use().await?.as_deref()).await?);
         }
         let repeats = predecessor.create_ledger((new.config, new.store), new.id, created).await?;
         let repeats = repeats.map(|caution| format!("\n{caution}")).unwrap_or_default();

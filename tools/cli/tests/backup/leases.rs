@@ -169,3 +169,22 @@ fn a_copy_of_a_backups_last_state_renews_no_lease() {
         site.read("follower.log").find("does not show the backup")
     });
 }
+
+#[test]
+fn a_follower_stops_renewing_once_the_lease_has_moved_to_another_backup() {
+    let (site, traffic, config) = (Site::new(), Traffic::new(), "old/ledgerline.toml");
+    let _ledger = site.serve("old", "--from tables");
+    let first = leasing_follower(&site, config);
+    await_lease(&site);
+    // It sleeps through the time in which no node asks for a lease.
+    first.signal(Signal::STOP);
+    site.succeeds(&format!("backup end-lease --config {config} --from backup"));
+    let _second =
+        site.start("second", &format!("backup follow --config {config} --to next --lease 20s"));
+    eventually("the next lease counts", || {
+        site.run("backup list --from next").ok()?.find("a lease of 20 s")
+    });
+    first.signal(Signal::CONT);
+    eventually("the first gives up", || site.read("follower.log").find("lease has been ended"));
+    traffic.send(&site.url("old"), 1);
+}

@@ -61,3 +61,28 @@ fn a_follower_that_slept_through_a_failover_to_the_same_folder_leaves_the_heir_a
     check();
     traffic.send(&site.url("old"), 5);
 }
+
+#[test]
+fn a_follower_refuses_a_further_location_that_is_not_its_backups_own() {
+    let site = Site::new();
+    let _ledger = site.serve("old", "--from tables");
+    let describe = |name: &str, further: &str| {
+        let text =
+            format!("[checkpoints]\nurl = '{name}'\n[[checkpoints.more]]\nurl = '{further}'");
+        std::fs::write(site.path(&format!("{name}.toml")), text).unwrap();
+        format!("backup follow --config old/ledgerline.toml --to {name}.toml --no-lease")
+    };
+    describe("first", "further");
+    site.follow("old", "first.toml").stop();
+    for taken in ["further", "tables"] {
+        site.refuses(&describe("second", taken), "would delete what is there");
+    }
+
+    // An earlier release has left no mark.
+    std::fs::remove_file(site.path("further/locations/backup")).unwrap();
+    let follower = site.follow("old", "first.toml");
+    eventually("it is marked", || site.path("further/locations/backup").exists().then_some(()));
+    follower.stop();
+    site.succeeds("backup verify --from first.toml");
+    site.refuses(&describe("first", "old/checkpoints"), "would delete what is there");
+}

@@ -107,6 +107,32 @@ async fn a_ledger_that_starts_over_trims_the_sources_that_the_old_one_trimmed_an
 }
 
 #[test]
+fn a_copy_beside_its_original_trims_no_source_and_keeps_its_first_start() {
+    let kafka = TestCluster::steady_broker();
+    let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
+    let folder = |name: &str| {
+        let dir = kafka.dir().join(name);
+        fs::create_dir(&dir).unwrap();
+        let routes = ["transfers", "payments"].map(|stream| {
+            format!("\n[streams.{stream}]\nresults = '{name}.{stream}'\nposted = '{name}.{stream}.posted'")
+        });
+        write_config(&dir, &(section.clone() + &routes.concat()));
+        dir
+    };
+    let original = &folder("original");
+    assert!(!run(original, "init").unwrap().contains("never trim"));
+    run(original, "snapshot export --last-checkpoint --out out").unwrap();
+    for (name, flag) in [("tables", "--tables-only"), ("whole", "--accept-missing-events")] {
+        let copy = &folder(name);
+        let init =
+            |start| run(copy, &format!("init --from ../original/out {flag} --start {start}"));
+        assert_eq!(init("export").unwrap().matches("never trim").count(), 2);
+        assert_says(init("export").unwrap(), "holds this ledger already");
+        assert_says(init("latest").unwrap_err(), "can no longer be changed");
+    }
+}
+
+#[test]
 fn an_init_that_has_inherited_the_name_of_a_topic_can_be_repeated() {
     let kafka = TestCluster::steady_broker();
     let (old, new) = (&kafka.dir().join("old"), &kafka.dir().join("new"));

@@ -73,9 +73,12 @@ impl CheckpointStore {
     /// whatever it does not need there. An unmarked one must be empty, unless the backup `has_begun`, as
     /// those of earlier releases have no marks.
     pub async fn claim_for_backup(&self, token: u64, has_begun: bool) -> Result<()> {
-        for (index, location) in self.objects.once().apart().enumerate().skip(1) {
+        for (index, location) in self.objects.apart().enumerate().skip(1) {
             let own = format!("location {} of backup {token:016x}\n", index + 1);
-            // The mark is read last, as a second follower may write it and its files meanwhile.
+            if location.get(BACKUP_MARK).await?.is_some_and(|mark| mark == own) {
+                continue;
+            }
+            // The mark is read again, as a second follower may write it and its files meanwhile.
             let found = match has_begun {
                 true => location.any_object(is_bulk_data).await?,
                 false => location.any_object(scratch::is_scratch).await?,

@@ -69,7 +69,7 @@ fn a_follower_refuses_a_further_location_that_is_not_its_backups_own() {
     let describe = |name: &str, further: &str| {
         let text =
             format!("[checkpoints]\nurl = '{name}'\n[[checkpoints.more]]\nurl = '{further}'");
-        std::fs::write(site.path(&format!("{name}.toml")), text).unwrap();
+        fs::write(site.path(&format!("{name}.toml")), text).unwrap();
         format!("backup follow --config old/ledgerline.toml --to {name}.toml --no-lease")
     };
     describe("first", "further");
@@ -79,7 +79,7 @@ fn a_follower_refuses_a_further_location_that_is_not_its_backups_own() {
     }
 
     // An earlier release has left no mark.
-    std::fs::remove_file(site.path("further/locations/backup")).unwrap();
+    site.delete_both("further", "locations/backup");
     let follower = site.follow("old", "first.toml");
     eventually("it is marked", || site.path("further/locations/backup").exists().then_some(()));
     follower.stop();

@@ -113,7 +113,7 @@ fn a_copy_beside_its_original_trims_no_source_and_keeps_its_first_start() {
     let folder = |name: &str| {
         let dir = kafka.dir().join(name);
         fs::create_dir(&dir).unwrap();
-        let routes = ["transfers", "payments"].map(|stream| {
+        let routes = ["transfers", "payments", "refunds"].map(|stream| {
             format!("\n[streams.{stream}]\nresults = '{name}.{stream}'\nposted = '{name}.{stream}.posted'")
         });
         write_config(&dir, &(section.clone() + &routes.concat()));
@@ -126,7 +126,7 @@ fn a_copy_beside_its_original_trims_no_source_and_keeps_its_first_start() {
         let copy = &folder(name);
         let init =
             |start| run(copy, &format!("init --from ../original/out {flag} --start {start}"));
-        assert_eq!(init("export").unwrap().matches("never trim").count(), 2);
+        assert_eq!(init("export").unwrap().matches("never trim").count(), 3);
         assert_says(init("export").unwrap(), "holds this ledger already");
         assert_says(init("latest").unwrap_err(), "can no longer be changed");
     }

@@ -177,6 +177,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [label-and-seal](label-and-seal.md): RocksDB lists the labels that describe it, so that an old one is refused.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+- [the-receivers-room](the-receivers-room.md): the hub and the owners bound the sum of all lanes' epochs, and no payload changes.
 - [open-files-and-room](open-files-and-room.md): files that follow the size and not the age, and restores that look at the disk.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
 

@@ -80,6 +80,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [expiries-in-the-feed](expiries-in-the-feed.md): the shard that publishes a row's changes also keeps its deadline.
 - [postgresql-sink](postgresql-sink.md): a command of the application's binary, which reads over HTTP and commits whole epochs.
 - [sink-as-a-replica](sink-as-a-replica.md): the sink bypasses or refuses foreign keys, reloads beside queries, and reports its lag.
+- [sink-checks-its-copy](sink-checks-its-copy.md): the sink reads doubtful writes back, asks the nodes how far the ledger is, and notices another past.
 - [refusing-known-losses](refusing-known-losses.md): `init` refuses unpatched brokers, and `layout apply` keeps change feeds.
 - [schemas](schemas.md): Avro and Protobuf without a value tree, and a registry that no replay needs.
 - [tpcc](tpcc.md): why the standard mix runs on one thread, and what makes its events run again.

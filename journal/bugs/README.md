@@ -406,6 +406,16 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The sink's order of deletes misled a trigger, and ended it](sink-reorders-deletes.md)
 - [A `NOT VALID` key got an orphan from the sink](sink-skips-an-unvalidated-key.md)
 - [Under repeatable read, a user's new row missed the sink's cascade](sink-takes-the-default-isolation.md)
+- [The sink deleted nothing from a partitioned table](sink-skips-deletes-in-partitions.md)
+- [Row-level security hid rows from the sink's deletes](sink-skips-hidden-rows.md)
+- [The sink rounded values into a column of another type](sink-rounds-into-an-old-column.md)
+- [The sink mixed two pasts of a folder that was put back](sink-mixes-two-pasts.md)
+- [The sink called a stale copy current](sink-calls-a-stale-copy-current.md)
+- [The sink connected in plain text under `PGSSLMODE=require`](sink-ignores-pgsslmode.md)
+- [A `statement_timeout` restarted the sink's reload for ever](statement-timeout-restarts-the-reload.md)
+- [Queries that overlap kept the sink from adding a column](overlapping-queries-starve-the-reload.md)
+- [A backlog of wide rows filled the sink's memory](wide-backlog-fills-the-sink.md)
+- [A reader of a feed in Kafka took a node past its memory](page-expands-a-whole-fetch.md)
 - [An inherited key deleted rows of the sink's copy](sink-overlooks-some-keys.md)
 - [A table that returned to the feed overwrote a user's column](sink-forgets-a-departed-table.md)
 - [A backlog on a slow link froze the sink](slow-link-freezes-the-sink.md)

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
-    Client, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched, OffsetOf, Position,
-    Scratch, TopicId, TopicPartition,
+    Batch, Client, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched, OffsetOf,
+    Position, Scratch, TopicId, TopicPartition,
 };
 use ledgerline_protocol::{
     Checkpoint, Epoch, OutputRecord, Partition, Results, ShardId, StreamTopic,
@@ -122,7 +122,8 @@ impl Reading {
                 ensure!(resumed.is_none(), "its records have changed during this read; ask again");
                 return Ok(None);
             };
-            let (pieces, mut numbers) = pieces(&fetched, wanted.partition, self.signer)?;
+            let (pieces, mut numbers, cut) =
+                pieces(fetched.committed(), (wanted.partition, wanted.bytes), self.signer)?;
             let has_moved = fetched.next.offset != next.offset;
             next = fetched.next;
             passed_bytes += fetched.bytes.len();
@@ -145,7 +146,7 @@ impl Reading {
                     );
                 }
             }
-            let mut end = next.offset.cast_unsigned();
+            let mut end = cut.unwrap_or(next.offset).cast_unsigned();
             if let Some(NextRecord::Number(due)) = wanted.next {
                 let found =
                     numbers.runs.first().and_then(|&(first, _)| numbers.at(first.max(from)));
@@ -214,14 +215,17 @@ async fn fetch(
 }
 
 /// One piece for each of the ledger's batches, numbered by its offsets, and the numbers that their
-/// signatures give.
-fn pieces(
-    fetched: &Fetched,
-    partition: Partition,
+/// signatures give. Kafka's limit counts compressed bytes, so this stops once the pieces have the wanted size,
+/// and then returns the offset after them too.
+fn pieces<'a>(
+    batches: impl Iterator<Item = ledgerline_kafka::Result<Batch<'a>>>,
+    (partition, bytes): (Partition, usize),
     signer: Signer,
-) -> Result<(Vec<Results>, RecordNumbers)> {
+) -> Result<(Vec<Results>, RecordNumbers, Option<i64>)> {
     let (mut pieces, mut numbers, mut scratch) = (Vec::new(), Vec::new(), Scratch::default());
-    for batch in fetched.committed() {
+    let mut expanded_bytes = 0;
+    let mut cut = None;
+    for batch in batches {
         let (batch, mut records, mut count) = (batch?, Vec::new(), 0);
         if batch.producer_id() == signer.producer_id {
             let _never_breaks = batch.read(&mut scratch, 0, |it| {
@@ -230,13 +234,47 @@ fn pieces(
                 count += 1;
                 ControlFlow::Continue(())
             })?;
+            expanded_bytes += records.len();
             let (first, records) = (batch.base_offset() as u64, records.into());
             pieces.push(Results { partition, epoch: Epoch(0), first, count, records });
             let offsets = (batch.end_offset() - batch.base_offset()) as u64;
             numbers.extend(
                 signer.count_after(partition, &batch).map(|end| (first, end - offsets..end)),
             );
+            if expanded_bytes >= bytes {
+                cut = Some(batch.end_offset());
+                break;
+            }
         }
     }
-    Ok((pieces, RecordNumbers { runs: numbers, foreign_end: None }))
+    Ok((pieces, RecordNumbers { runs: numbers, foreign_end: None }, cut))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence};
+    use ledgerline_protocol::OutputId;
+
+    use super::*;
+
+    #[test]
+    fn a_page_expands_only_the_batches_that_it_needs() {
+        let signer = Signer { ledger: 1, producer_id: 7 };
+        let mut writer = BatchWriter::default();
+        (0..3).for_each(|_| writer.push(None, Some(&[b'.'; 200 << 10]), &[]));
+        let sequence = ProducerSequence { producer_id: 7, producer_epoch: 0, base_sequence: 0 };
+        let batch = writer.finish(Some(sequence), Compression::Lz4);
+        // A batch begins with its first offset.
+        let placed = |number: i64| [&(3 * number).to_be_bytes(), &batch[8..]].concat();
+        let fetched = Vec::from_iter((0..20).flat_map(placed));
+        let read = |bytes| {
+            let batches = Batches::new(&fetched).map(|batch| Ok(batch.unwrap()));
+            let (pieces, _, cut) =
+                pieces(batches, (OutputId::MARKERS.partition(0), bytes), signer).unwrap();
+            (pieces.len(), cut)
+        };
+        assert!(fetched.len() < 1 << 20);
+        assert_eq!(read(1 << 20), (2, Some(6)));
+        assert_eq!(read(1 << 30), (20, None));
+    }
 }

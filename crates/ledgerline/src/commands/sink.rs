@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{Host, SslMode};
 
 use crate::postgres_sink::{PostgresSink, Reporter, announce_sinks};
 use crate::{Application, shutdown_signal};
@@ -58,6 +58,17 @@ impl Sink {
         if let (None, Ok(password)) = (database.get_password(), std::env::var("PGPASSWORD")) {
             database.password(password);
         }
+        // The parser cannot say whether `prefer` is only its default.
+        let names_mode =
+            database.get_ssl_mode() != SslMode::Prefer || url.contains("sslmode=prefer");
+        if !names_mode && requires_tls(&std::env::var("PGSSLMODE").unwrap_or_default())? {
+            database.ssl_mode(SslMode::Require);
+        }
+        let ca = ca.or_else(|| {
+            let file = std::env::var_os("PGSSLROOTCERT")?;
+            let is_wanted = database.get_ssl_mode() == SslMode::Require;
+            (is_wanted && !file.is_empty() && file != "system").then(|| file.into())
+        });
         let schema = schema.unwrap_or_else(|| application.name().into());
         let reporter = Reporter::new(name.unwrap_or_else(|| usual_name(&database, &schema)));
         let config = Config::load(&config)?;
@@ -66,6 +77,17 @@ impl Sink {
             error = sink.run() => Err(error),
             () = shutdown_signal() => Ok(()),
         }
+    }
+}
+
+/// What a value of `PGSSLMODE` asks for. With TLS, the sink always checks the certificate and its name.
+fn requires_tls(mode: &str) -> Result<bool> {
+    match mode {
+        "require" | "verify-ca" | "verify-full" => Ok(true),
+        "" | "disable" | "allow" | "prefer" => Ok(false),
+        _ => bail!(
+            "PGSSLMODE is {mode:?}, which PostgreSQL does not know; set it to `require` for TLS"
+        ),
     }
 }
 

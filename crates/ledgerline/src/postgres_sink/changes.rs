@@ -3,7 +3,7 @@
 //! PostgreSQL checks a unique index after each row. So rows that trade values cannot just be updated,
 //! though the index fits both before and after. They are taken out and put back instead.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio_postgres::Transaction;
 use tokio_postgres::error::SqlState;
 
@@ -30,32 +30,59 @@ impl Rows {
         Rows::Changed { deleted: arrays_of(deleted), written: arrays_of(written) }
     }
 
-    /// Deletes the rows that are gone.
-    async fn delete(&self, transaction: &Transaction<'_>, table: &Statements<'_>) -> Result<()> {
-        match self {
-            Rows::Changed { deleted, .. } => execute(transaction, &table.delete(), deleted).await?,
-            Rows::All { scratch, .. } => transaction.batch_execute(&table.sweep(scratch)).await?,
-        }
-        Ok(())
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Rows::Changed { deleted, written } if deleted.is_empty() && written.is_empty())
     }
 
-    /// Runs a statement on each array of the other rows.
+    /// Runs a `DELETE` or a `SELECT` on the table's rows that the ledger no longer has, and counts them.
+    async fn run_on_gone(
+        &self,
+        transaction: &Transaction<'_>,
+        verb: &str,
+        table: &Statements<'_>,
+    ) -> Result<u64, tokio_postgres::Error> {
+        match self {
+            Rows::Changed { deleted, .. } => {
+                execute(transaction, &format!("{verb} {}", table.given_rows()), deleted).await
+            }
+            Rows::All { scratch, .. } => {
+                transaction.execute(&format!("{verb} {}", table.rows_not_in(scratch)), &[]).await
+            }
+        }
+    }
+
+    /// Runs a statement on each array of the other rows, and adds up its counts.
     async fn run(
         &self,
         transaction: &Transaction<'_>,
         statement: &str,
-    ) -> Result<(), tokio_postgres::Error> {
+    ) -> Result<u64, tokio_postgres::Error> {
         match self {
             Rows::Changed { written, .. } => execute(transaction, statement, written).await,
             Rows::All { scratch, arrays } => {
                 let read = format!("SELECT json_rows FROM {scratch} WHERE number = $1");
+                let mut count = 0;
                 for number in 1..=*arrays {
                     let array = transaction.query_one(&read, &[&number]).await?.get(0);
-                    execute(transaction, statement, &[array]).await?;
+                    count += execute(transaction, statement, &[array]).await?;
                 }
-                Ok(())
+                Ok(count)
             }
         }
+    }
+
+    /// Fails unless the table has what was written, and lacks what was deleted.
+    async fn read_back(&self, transaction: &Transaction<'_>, table: &Statements<'_>) -> Result<()> {
+        let wrong = self.run_on_gone(transaction, "SELECT", table).await?
+            + self.run(transaction, &table.find_lacking()).await?;
+        ensure!(
+            wrong == 0,
+            "{wrong} rows of {} would differ from the ledger's after the sink's writes, and {}. Undo \
+             what alters or skips those writes, or drop the table, which is then loaded anew",
+            table.name,
+            table.interference().unwrap_or("another copied table has a trigger or a rule")
+        );
+        Ok(())
     }
 
     /// Inserts or updates the rows that are not gone.
@@ -74,7 +101,8 @@ impl Rows {
         attempt.rollback().await?;
         let find_trigger = format!(
             "SELECT tgname::text FROM pg_catalog.pg_trigger
-            WHERE tgrelid = to_regclass($1) AND NOT tgisinternal AND {TRIGGER_FIRES} LIMIT 1"
+            WHERE tgrelid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1)))
+                AND NOT tgisinternal AND {TRIGGER_FIRES} LIMIT 1"
         );
         if let Some(trigger) = transaction.query_opt(&find_trigger, &[&table.name]).await? {
             let trigger: &str = trigger.get(0);
@@ -95,13 +123,14 @@ impl Rows {
         users.retain(|column| !table.has_column(column));
         if users.is_empty() {
             self.run(transaction, &table.delete()).await?;
-            return Ok(self.run(transaction, &table.insert()).await?);
+            return Ok(self.run(transaction, &table.insert()).await.map(drop)?);
         }
         // Another session's update would miss a row that is replaced meanwhile. Queries pass this lock.
         let aside = table.scratch_name();
+        let rows = table.own_rows();
         let opening = format!(
-            "LOCK ONLY {name} IN EXCLUSIVE MODE;
-            CREATE UNLOGGED TABLE {aside} AS TABLE ONLY {name} WITH NO DATA;
+            "LOCK {rows} IN EXCLUSIVE MODE;
+            CREATE UNLOGGED TABLE {aside} AS TABLE {rows} WITH NO DATA;
             CREATE INDEX ON {aside} ({})",
             table.key()
         );
@@ -120,12 +149,22 @@ pub(super) async fn apply(
     transaction: &mut Transaction<'_>,
     tables: &[(Statements<'_>, Rows)],
 ) -> Result<()> {
+    if tables.is_empty() {
+        return Ok(());
+    }
     transaction.batch_execute("SET CONSTRAINTS ALL DEFERRED").await?;
     for (table, rows) in tables {
-        rows.delete(transaction, table).await?;
+        rows.run_on_gone(transaction, "DELETE", table).await?;
     }
     for (table, rows) in tables {
         rows.write(transaction, table).await?;
+    }
+    if tables.iter().any(|(table, _)| table.interference().is_some()) {
+        // This fires the triggers that wait for the commit.
+        transaction.batch_execute("SET CONSTRAINTS ALL IMMEDIATE").await?;
+        for (table, rows) in tables {
+            rows.read_back(transaction, table).await?;
+        }
     }
     Ok(())
 }
@@ -134,11 +173,12 @@ async fn execute(
     transaction: &Transaction<'_>,
     statement: &str,
     arrays: &[String],
-) -> Result<(), tokio_postgres::Error> {
+) -> Result<u64, tokio_postgres::Error> {
+    let mut count = 0;
     for array in arrays {
-        transaction.execute(statement, &[array]).await?;
+        count += transaction.execute(statement, &[array]).await?;
     }
-    Ok(())
+    Ok(count)
 }
 
 fn arrays_of(changes: Vec<LastChange>) -> Vec<String> {

@@ -15,23 +15,25 @@ use tokio::sync::mpsc;
 use tokio_postgres::{Client, Transaction};
 
 use super::failures::Passing;
-use super::feed::Cursor;
+use super::feed::{Cursor, Feed};
 use super::refill::Refill;
 use super::refusals::check_keys;
 use super::session::{Alteration, NEVER_IDLE, alter_briefly, keeping_alive};
 use super::statements::{LIST_COLUMNS, Statements, array_of};
+use super::witnesses::find_witnesses;
 use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
 use crate::{Application, snapshot};
 
 impl PostgresSink {
-    /// Replaces the rows with those of a new checkpoint of `ledger`, in one transaction. `widths` says how
+    /// Replaces the rows with those of a new checkpoint, in one transaction. `widths` says how
     /// many columns the sink has given each table.
     pub(super) async fn load(
         &self,
         client: &mut Client,
-        (store, ledger): (&CheckpointStore, u64),
+        feed: &Feed,
         widths: &BTreeMap<String, usize>,
     ) -> Result<Progress> {
+        let &Feed { ref store, ledger, .. } = feed;
         let current_to_ms = now_ms();
         let checkpoint = async {
             // Read first: if a history begins meanwhile, the next page of the feed must not match.
@@ -80,21 +82,23 @@ impl PostgresSink {
             let interruptions = fed.interruptions + begun;
             tables.push(Copied { name, columns, interruptions, partitions });
         }
+        let mut markers = cursors(markers)[0];
+        keeping_alive(transaction.client(), find_witnesses(feed, &mut markers, &mut tables))
+            .await?;
         write_rows(&transaction, &mut refills, (store, &manifest, plan), version).await?;
         Refill::finish_all(&mut transaction, refills.into_values()).await?;
-        let (founder, epoch, markers) =
-            (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
         let mut departed = widths.clone();
         departed.retain(|name, _| tables.iter().all(|table| table.name != *name));
         let progress = Progress {
             format: FORMAT,
             ledger,
-            founder,
-            epoch,
+            founder: Some(identity.founder()),
+            epoch: manifest.epoch(),
             markers,
             tables,
             departed,
             current_to_ms,
+            configuration: Some(manifest.configuration),
             must_load: false,
         };
         self.commit(transaction, &progress).await.map(|()| progress)
@@ -136,6 +140,7 @@ impl PostgresSink {
                     );
                 }
                 additions.extend(statements.hide_new_columns(&existing));
+                statements.fit_to_table(transaction).await?;
             }
             examined.push((statements, exists));
         }
@@ -165,7 +170,7 @@ fn cursors(
         // The records of other writers put the true offset further on.
         let end = ends.get(&partition).copied().unwrap_or(0);
         let offset = Some(place.offset + end.saturating_sub(first));
-        Cursor { offset, count, history, is_estimate: true, is_fresh: true }
+        Cursor { offset, count, history, is_estimate: true, is_fresh: true, witness: None }
     });
     cursors.collect()
 }

@@ -5,16 +5,19 @@
 //! sink that is killed neither skips nor repeats a change.
 
 mod changes;
+mod currency;
 mod failures;
 mod feed;
+mod follow;
 mod load;
 mod refill;
 mod refusals;
 mod reporter;
+mod room;
 mod session;
 mod statements;
+mod witnesses;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -22,9 +25,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
-use ledgerline_api::erased::TableSchema;
-use ledgerline_backup::now_ms;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
@@ -33,17 +33,14 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
-use self::changes::{Rows, apply};
 use self::failures::{MustLoad, Passing, may_pass};
-use self::feed::{Cursor, Feed, Marker};
+use self::feed::{Cursor, Feed};
 use self::refusals::{ActingKey, check_keys};
 pub(crate) use self::reporter::{Reporter, announce_sinks};
-use self::session::{Alteration, NEVER_IDLE, alter_briefly, keeping_alive};
-use self::statements::{COUNT_TABLES, LIST_COLUMNS, Statements, key_name, mark_of, quoted};
+use self::session::{Alteration, NEVER_IDLE, alter_briefly};
+use self::statements::{COUNT_TABLES, LIST_COLUMNS, key_name, mark_of, quoted};
 use crate::{Application, snapshot};
 
-/// Epochs are committed together until they have this many changes.
-const COMMIT_CHANGES: u64 = 100_000;
 /// About how much JSON goes into one statement.
 const STATEMENT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -58,7 +55,7 @@ pub(crate) struct PostgresSink {
 }
 
 /// What the schema holds. It is the one row of the table `ledgerline.progress` there.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Progress {
     format: u32,
     ledger: u64,
@@ -71,9 +68,12 @@ struct Progress {
     /// How many columns the sink has given each table that has left the feed.
     #[serde(default)]
     departed: BTreeMap<String, usize>,
-    /// The copy has every change that was published before this time, by the sink's clock.
-    #[serde(default = "now_ms")]
+    /// The copy has every change that the ledger made before this time, by the sink's clock.
+    #[serde(default)]
     current_to_ms: u64,
+    /// The ledger's newest configuration that the copy is known to fit.
+    #[serde(default)]
+    configuration: Option<u32>,
     /// Whether a foreign key's action may have changed the copy.
     #[serde(default)]
     must_load: bool,
@@ -90,7 +90,7 @@ const FORMAT: u32 = 2;
 /// In this format the sink knew its tables only by their names.
 const UNMARKED_FORMAT: u32 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Copied {
     name: String,
     columns: usize,
@@ -147,7 +147,6 @@ impl PostgresSink {
         mut stored: Option<Progress>,
     ) -> Result<Infallible> {
         let feed = Feed::new(identity, &self.config, store.clone());
-        let ledger = (store, identity.ledger);
         let widths = stored.as_ref().map(Progress::widths).unwrap_or_default();
         if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
             let copied = other.markers.history.map_or(0, |name| name.history);
@@ -167,45 +166,13 @@ impl PostgresSink {
         }
         let mut progress = match stored.filter(|progress| !progress.must_load) {
             Some(progress) if self.has_tables_of(client, &progress).await? => progress,
-            _ => self.load(client, ledger, &widths).await?,
+            _ => self.load(client, &feed, &widths).await?,
         };
         loop {
             tracing::info!("following the change feed after epoch {}", progress.epoch);
-            let Err(error) = self.follow_feed(client, (&feed, store), &mut progress).await;
+            let Err(error) = self.follow_feed(client, &feed, &mut progress).await;
             tracing::warn!("loading the tables anew: {}", error.downcast::<MustLoad>()?);
-            progress = self.load(client, ledger, &progress.widths()).await?;
-        }
-    }
-
-    async fn follow_feed(
-        &self,
-        client: &mut Client,
-        (feed, store): (&Feed, &CheckpointStore),
-        progress: &mut Progress,
-    ) -> Result<Infallible> {
-        let mut last: Option<&Arc<Application>> = None;
-        loop {
-            let marker = feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES);
-            let (marker, is_newest) = keeping_alive(client, marker).await?;
-            if is_newest {
-                progress.current_to_ms = now_ms();
-            }
-            let Some(marker) = marker else {
-                check_keys(client, &self.names_in(progress)).await?;
-                let transaction = client.transaction().await?;
-                transaction.batch_execute(NEVER_IDLE).await?;
-                self.lock_own(&transaction, &[]).await?;
-                self.commit(transaction, progress).await?;
-                continue;
-            };
-            let version = match last.filter(|last| last.version() == marker.version) {
-                Some(version) => version,
-                None => last.insert(self.version_at(&marker, store).await?),
-            };
-            let tables = Self::tables_at(version, &marker, progress).ok_or_else(|| {
-                MustLoad("the feed was interrupted, or has other tables or columns".into())
-            })?;
-            self.advance(client, feed, (&marker, &tables), progress).await?;
+            progress = self.load(client, &feed, &progress.widths()).await?;
         }
     }
 
@@ -303,75 +270,6 @@ impl PostgresSink {
             locked => locked?,
         }
         self.are_own(transaction, tables).await
-    }
-
-    async fn version_at(
-        &self,
-        marker: &Marker,
-        store: &CheckpointStore,
-    ) -> Result<&Arc<Application>> {
-        if self.application.sql().is_some() {
-            // A proposal that was cancelled comes before the one that took its version's number.
-            let mut newest_first = store.all_identities().await?;
-            newest_first.sort_by_key(|identity| Reverse(identity.configuration.number));
-            let found =
-                newest_first.iter().find(|each| each.configuration.version == marker.version);
-            let unknown = || MustLoad("the feed has a version from before this ledger".into());
-            return found.ok_or_else(unknown)?.version_in(&self.application);
-        }
-        let version = self.application.versions().find(|it| it.version() == marker.version);
-        version.with_context(|| {
-            format!("the feed has come to version {}; run a binary that holds it", marker.version)
-        })
-    }
-
-    /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.
-    fn tables_at<'v>(
-        version: &'v Application,
-        marker: &Marker,
-        progress: &Progress,
-    ) -> Option<Vec<&'v TableSchema>> {
-        let both = marker.data_collections.iter().zip(&progress.tables);
-        let tables = both.map(|(fed, copied)| {
-            version.table_named(&copied.name).filter(|table| {
-                (&fed.data_collection, fed.interruptions, table.columns().len())
-                    == (&copied.name, copied.interruptions, copied.columns)
-            })
-        });
-        let is_as_many = marker.data_collections.len() == progress.tables.len();
-        tables.collect::<Option<_>>().filter(|_| is_as_many)
-    }
-
-    /// Commits all changes up to a marker.
-    async fn advance(
-        &self,
-        client: &mut Client,
-        feed: &Feed,
-        (marker, tables): (&Marker, &[&TableSchema]),
-        progress: &mut Progress,
-    ) -> Result<()> {
-        let epochs = (progress.epoch, marker.epoch);
-        let reads =
-            progress.tables.iter_mut().zip(&marker.data_collections).map(|(copied, fed)| {
-                let partitions = (0..).zip(&mut copied.partitions).zip(&fed.counts);
-                try_join_all(partitions.map(|((index, cursor), &count)| {
-                    feed.last_changes((&fed.data_collection, index), cursor, epochs, count)
-                }))
-            });
-        let changes = keeping_alive(client, try_join_all(reads)).await?;
-        let mut transaction = client.transaction().await?;
-        transaction.batch_execute(NEVER_IDLE).await?;
-        let names = Vec::from_iter(tables.iter().map(|table| table.name()));
-        ensure!(self.lock_own(&transaction, &names).await?, Passing("a table has been replaced"));
-        let mut writes = Vec::new();
-        for (table, changes) in tables.iter().zip(changes) {
-            let rows = Rows::of_changes(changes.into_iter().flatten());
-            writes.push((Statements::new(&self.schema, table)?, rows));
-        }
-        check_keys(&transaction, &self.names_in(progress)).await?;
-        apply(&mut transaction, &writes).await?;
-        progress.epoch = marker.epoch;
-        self.commit(transaction, progress).await
     }
 
     async fn commit(&self, transaction: Transaction<'_>, progress: &Progress) -> Result<()> {

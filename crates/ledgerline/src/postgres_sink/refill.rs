@@ -31,9 +31,11 @@ impl<'a> Refill<'a> {
         let mut scratch = None;
         let opening = if !exists {
             statements.create()
-        } else if transaction.query_one(IS_PLAIN, &[&statements.name, &columns]).await?.get(0) {
+        } else if statements.interference().is_none()
+            && transaction.query_one(IS_PLAIN, &[&statements.name, &columns]).await?.get(0)
+        {
             // TRUNCATE would shut queries out, and one with an older snapshot would find the table empty.
-            format!("DELETE FROM ONLY {}", statements.name)
+            format!("DELETE FROM {}", statements.own_rows())
         } else {
             let (name, _) = scratch.insert((statements.scratch_name(), 0));
             format!("CREATE UNLOGGED TABLE {name} (number bigint PRIMARY KEY, json_rows text)")

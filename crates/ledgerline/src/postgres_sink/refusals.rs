@@ -9,12 +9,14 @@ use tokio_postgres::GenericClient;
 
 use super::session::TRIGGER_FIRES;
 
-/// The keys from or to the tables `$1`, or the tables of which those are partitions. The worst comes first.
+/// The keys from or to the tables `$1`, their partitions, or the tables of which they are partitions.
+/// The worst comes first.
 fn list_keys() -> String {
     format!(
         "WITH copied AS (
             SELECT to_regclass(name) AS id FROM unnest($1::text[]) AS name
-            UNION SELECT pg_partition_ancestors(to_regclass(name)) FROM unnest($1::text[]) AS name)
+            UNION SELECT pg_partition_ancestors(to_regclass(name)) FROM unnest($1::text[]) AS name
+            UNION SELECT relid FROM unnest($1::text[]) AS name, pg_partition_tree(to_regclass(name)))
         SELECT format('%I of %s', conname, conrelid::regclass) AS name,
             EXISTS (SELECT FROM copied WHERE id = conrelid)
                 AND ARRAY[confupdtype, confdeltype]::text[] && ARRAY['c', 'n', 'd'] AS changes_copy,

@@ -20,10 +20,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const STANDBY_POLL: Duration = Duration::from_secs(1);
 /// The server's side of the same, as far as its version has these settings. The idle timeout ends the
 /// session of a sink that is frozen, or dead behind a proxy. After a wait for a lock, the sink must see what
-/// its holder has committed.
+/// its holder has committed. A reload takes as long as it takes, and row-level security must fail a statement
+/// rather than hide rows from it.
 const SERVER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
     ('tcp_keepalives_idle', '5'), ('tcp_keepalives_interval', '5'), ('tcp_keepalives_count', '5'),
     ('tcp_user_timeout', '30000'), ('idle_session_timeout', '45000'),
+    ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'), ('row_security', 'off'),
     ('default_transaction_isolation', 'read committed')) AS own (name, wanted) USING (name)";
 /// The same within a transaction.
 pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeout = 45000";
@@ -31,10 +33,17 @@ pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeo
 /// Holds for the rows of `pg_trigger` that fire in this session.
 pub(super) const TRIGGER_FIRES: &str = "tgenabled::text IN ('A',
     CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)";
-/// How long new queries may queue behind the sink's request for a lock. It is below PostgreSQL's usual
+/// How long new queries may queue behind the sink's first request for a lock. It is below PostgreSQL's usual
 /// `deadlock_timeout`, so that the sink gives way before a query is ended.
-const BRIEF_WAIT: &str = "SET LOCAL statement_timeout = 500";
+const BRIEF_WAIT_MS: i32 = 500;
 const ALTER_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// The other transactions that have a lock on one of the tables `$1`, and do not wait for this one.
+const LIST_HOLDERS: &str =
+    "SELECT coalesce(array_agg(virtualtransaction), '{}') FROM pg_catalog.pg_locks
+    WHERE granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND (pg_backend_pid() = ANY (pg_blocking_pids(pid))) IS NOT TRUE
+        AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
+        AND relation IN (SELECT to_regclass(name) FROM unnest($1::text[]) AS name)";
 
 /// The session writes as a replica if its user may. Foreign keys and ordinary triggers then do nothing in it.
 pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Client> {
@@ -113,6 +122,9 @@ pub(super) struct Alteration {
 }
 
 /// Alters tables at a moment when no query uses them. Queries then wait for the commit, which must follow at once.
+///
+/// Such a moment may never come by itself. So whenever the queries that were in the way have ended, and others are,
+/// the sink holds new ones up for twice as long.
 pub(super) async fn alter_briefly(
     transaction: &mut Transaction<'_>,
     alterations: &[Alteration],
@@ -120,16 +132,17 @@ pub(super) async fn alter_briefly(
     if alterations.is_empty() {
         return Ok(());
     }
-    let tables = Vec::from_iter(alterations.iter().map(|alteration| alteration.table.as_str()));
-    let tables = tables.join(", ");
+    let names = Vec::from_iter(alterations.iter().map(|alteration| alteration.table.as_str()));
+    let tables = names.join(", ");
     // Deferred checks may be slow, and autovacuum gives way only to a long wait. Neither holds up queries here.
     let opening =
         format!("SET CONSTRAINTS ALL IMMEDIATE; LOCK {tables} IN SHARE UPDATE EXCLUSIVE MODE");
     transaction.batch_execute(&opening).await?;
+    let mut wait_ms = BRIEF_WAIT_MS;
     loop {
         let attempt = transaction.transaction().await?;
-        attempt.batch_execute(BRIEF_WAIT).await?;
-        let locking = format!("LOCK {tables}; SET LOCAL statement_timeout TO DEFAULT");
+        attempt.batch_execute(&format!("SET LOCAL statement_timeout = {wait_ms}")).await?;
+        let locking = format!("LOCK {tables}; SET LOCAL statement_timeout = 0");
         match attempt.batch_execute(&locking).await {
             Ok(()) => break attempt.commit().await?,
             Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => {
@@ -138,10 +151,25 @@ pub(super) async fn alter_briefly(
             Err(error) => return Err(error.into()),
         }
         tracing::warn!("waiting for the queries of {tables} to end, in order to add a column");
-        sleep(ALTER_AGAIN_AFTER).await;
+        outwait_holders(transaction, &names).await?;
+        wait_ms = wait_ms.saturating_mul(2);
     }
     for Alteration { table, action } in alterations {
         transaction.batch_execute(&format!("ALTER TABLE {table} {action}")).await?;
     }
     Ok(())
+}
+
+/// Waits, without holding anybody up, until the transactions that now use these tables have ended.
+async fn outwait_holders(transaction: &Transaction<'_>, tables: &[&str]) -> Result<()> {
+    let list = async || -> Result<Vec<String>> {
+        Ok(transaction.query_one(LIST_HOLDERS, &[&tables]).await?.get(0))
+    };
+    let first = list().await?;
+    loop {
+        sleep(ALTER_AGAIN_AFTER).await;
+        if !list().await?.iter().any(|holder| first.contains(holder)) {
+            return Ok(());
+        }
+    }
 }

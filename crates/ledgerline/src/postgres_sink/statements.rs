@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_api::erased::{Column, ColumnKind, TableSchema};
+use tokio_postgres::Transaction;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::session::Alteration;
+use super::session::{Alteration, TRIGGER_FIRES};
 
 /// PostgreSQL silently cuts longer names short.
 const MAX_NAME_BYTES: usize = 63;
@@ -39,6 +40,8 @@ pub(super) struct Statements<'a> {
     pub table: &'a TableSchema,
     /// The columns that a load is adding. Each has a [`hidden_name`] until the commit that fills it.
     added: Vec<&'a Column>,
+    is_partitioned: bool,
+    interference: Option<String>,
 }
 
 impl<'a> Statements<'a> {
@@ -48,7 +51,47 @@ impl<'a> Statements<'a> {
         }
         let schema = quoted(schema);
         let name = format!("{schema}.{}", quoted(table.name()));
-        Ok(Statements { name, schema, table, added: Vec::new() })
+        Ok(Statements {
+            name,
+            schema,
+            table,
+            added: Vec::new(),
+            is_partitioned: false,
+            interference: None,
+        })
+    }
+
+    /// Looks at what the user has made of the table, which must be locked.
+    pub async fn fit_to_table(&mut self, transaction: &Transaction<'_>) -> Result<()> {
+        let look = format!(
+            "SELECT relkind = 'p', coalesce(
+                (SELECT format('the column %I is %s, and not %s', attname, format_type(atttypid, atttypmod), kind)
+                    FROM unnest($2::text[], $3::text[]) AS own (name, kind)
+                    JOIN pg_catalog.pg_attribute ON attrelid = class.oid AND attname = name
+                    WHERE atttypid <> kind::regtype OR atttypmod <> -1 LIMIT 1),
+                (SELECT format('it has the trigger %I', tgname) FROM pg_catalog.pg_trigger
+                    WHERE tgrelid = class.oid AND NOT tgisinternal AND {TRIGGER_FIRES} LIMIT 1),
+                CASE WHEN relhasrules THEN 'it has rules'
+                    WHEN relhassubclass OR relkind <> 'r' THEN 'it has partitions or child tables' END)
+            FROM pg_catalog.pg_class AS class WHERE oid = to_regclass($1)"
+        );
+        let columns = self.table.columns();
+        let names = Vec::from_iter(columns.iter().map(|column| self.stored_name(column)));
+        let types = Vec::from_iter(columns.iter().map(sql_type));
+        let found = transaction.query_one(&look, &[&self.name, &names, &types]).await?;
+        self.is_partitioned = found.get(0);
+        self.interference = found.get(1);
+        Ok(())
+    }
+
+    /// Why a statement might succeed without its effect, if there is a reason.
+    pub fn interference(&self) -> Option<&str> {
+        self.interference.as_deref()
+    }
+
+    /// The table with its partitions, but without the user's tables that inherit from it.
+    pub fn own_rows(&self) -> String {
+        format!("{}{}", if self.is_partitioned { "" } else { "ONLY " }, self.name)
     }
 
     /// A new name for a table that lasts for part of a transaction.
@@ -102,11 +145,12 @@ impl<'a> Statements<'a> {
         self.added.iter().map(rename).collect()
     }
 
-    /// Deletes the rows that are in none of the arrays of a `scratch` table.
-    pub fn sweep(&self, scratch: &str) -> String {
-        let (name, key) = (&self.name, self.key());
+    /// A `FROM` clause for the rows that are in none of the arrays of a `scratch` table.
+    pub fn rows_not_in(&self, scratch: &str) -> String {
+        let rows = self.own_rows();
+        let key = self.key();
         format!(
-            "DELETE FROM ONLY {name} WHERE ({key}) IN (SELECT {key} FROM ONLY {name} \
+            "FROM {rows} WHERE ({key}) IN (SELECT {key} FROM {rows} \
              EXCEPT SELECT kept.* FROM {scratch} AS scratch, LATERAL ({}) AS kept)",
             select_from("scratch.json_rows", self.table.key_columns())
         )
@@ -150,11 +194,33 @@ impl<'a> Statements<'a> {
     }
 
     pub fn delete(&self) -> String {
+        format!("DELETE {}", self.given_rows())
+    }
+
+    /// A `FROM` clause for the rows that have the parameter's keys.
+    pub fn given_rows(&self) -> String {
+        let keys = select(self.table.key_columns());
+        format!("FROM {} WHERE ({}) IN ({keys})", self.own_rows(), self.key())
+    }
+
+    /// Selects the parameter's rows that the table lacks, or has with other values.
+    pub fn find_lacking(&self) -> String {
+        let columns = self.table.columns();
+        let same_key = |column: &Column| format!("stored.{0} = wanted.{0}", self.target(column));
+        let same_value = |column: &Column| {
+            format!(
+                "stored.{0}::{1} IS NOT DISTINCT FROM wanted.{0}",
+                self.target(column),
+                sql_type(column)
+            )
+        };
+        let keys = self.table.key_columns().iter().map(same_key);
         format!(
-            "DELETE FROM ONLY {} WHERE ({}) IN ({})",
-            self.name,
-            self.key(),
-            select(self.table.key_columns())
+            "SELECT FROM ({}) AS wanted ({}) WHERE NOT EXISTS (SELECT FROM {} AS stored WHERE {})",
+            select(columns),
+            self.targets(columns),
+            self.own_rows(),
+            Vec::from_iter(keys.chain(columns.iter().map(same_value))).join(" AND ")
         )
     }
 
@@ -167,8 +233,12 @@ impl<'a> Statements<'a> {
     }
 
     fn target(&self, column: &Column) -> String {
+        quoted(&self.stored_name(column))
+    }
+
+    fn stored_name(&self, column: &Column) -> String {
         let is_added = self.added.iter().any(|added| added.name == column.name);
-        quoted(&if is_added { hidden_name(column) } else { name_in_copy(column) })
+        if is_added { hidden_name(column) } else { name_in_copy(column) }
     }
 }
 

@@ -11,6 +11,7 @@ mod other_writers;
 mod sink;
 mod site;
 mod slow_link;
+mod true_copy;
 
 use std::collections::BTreeMap;
 use std::process::{Command, ExitCode};
@@ -34,7 +35,7 @@ const MEMOS: [&str; 6] =
 /// Its name, its [brokers](Site::brokers), and its story.
 type Test = (&'static str, Option<u16>, fn(&Site));
 
-const WAVES: [&[Test]; 4] = [
+const WAVES: [&[Test]; 5] = [
     &[
         ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
         ("native_outputs_and_their_copy_outlast_kills", Some(0), outlast_kills),
@@ -113,6 +114,40 @@ const WAVES: [&[Test]; 4] = [
         ),
         ("the_sink_lets_queries_run_in_a_reload", None, sink::let_queries_run_in_a_reload),
         ("the_sink_shows_in_the_status", None, sink::show_in_the_status),
+    ],
+    &[
+        (
+            "the_sink_deletes_from_a_partitioned_table",
+            None,
+            true_copy::delete_from_a_partitioned_table,
+        ),
+        (
+            "the_sink_refuses_writes_without_their_effect",
+            None,
+            true_copy::refuse_writes_without_their_effect,
+        ),
+        (
+            "the_sink_notices_a_folder_that_was_put_back",
+            None,
+            true_copy::notice_a_folder_that_was_put_back,
+        ),
+        (
+            "the_sink_falls_behind_while_the_feed_is_off",
+            None,
+            true_copy::fall_behind_while_the_feed_is_off,
+        ),
+        (
+            "the_sink_falls_behind_while_kafka_refuses_markers",
+            Some(1),
+            true_copy::fall_behind_while_kafka_refuses_markers,
+        ),
+        ("the_sink_reloads_beyond_the_databases_timeouts", None, sink::reload_beyond_timeouts),
+        (
+            "the_sink_reloads_under_queries_that_overlap",
+            None,
+            sink::reload_under_queries_that_overlap,
+        ),
+        ("the_sink_takes_tls_from_the_environment", None, sink::take_tls_from_the_environment),
     ],
 ];
 

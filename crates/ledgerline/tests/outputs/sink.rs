@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::histories::FEED;
 use crate::site::{CONFIG, Site, signal};
+use crate::true_copy::await_refusal;
 use crate::{ACCOUNTS, await_equal_copy, eventually, pay};
 
 fn await_log(site: &Site, words: &str) {
@@ -265,6 +266,79 @@ pub fn let_queries_run_in_a_reload(site: &Site) {
         to_regclass('bank.mine') FROM ids";
     assert_eq!(site.sql(kept).unwrap(), format!("{ACCOUNTS}|t|bank.mine"));
     assert_eq!(site.sql("SELECT * FROM bank.accounts WHERE id = 0").unwrap(), "0|100");
+    site.control_postgres("stop");
+}
+
+/// Loads the copy, and then leaves it as if a new version had added `balance`.
+fn make_a_copy_without_a_column(site: &Site, sink: &str) {
+    site.start(FEED);
+    let sink = site.spawn(sink);
+    await_equal_copy(site);
+    drop(sink);
+    site.sql(r#"DROP TABLE bank."ledgerline.progress"; ALTER TABLE bank.accounts DROP balance"#)
+        .unwrap();
+}
+
+pub fn reload_beyond_timeouts(site: &Site) {
+    site.start_postgres();
+    site.sql("CREATE ROLE hasty LOGIN SUPERUSER").unwrap();
+    let sink = site.sink().replace("test@", "hasty@");
+    make_a_copy_without_a_column(site, &sink);
+    site.sql(
+        "ALTER ROLE hasty SET statement_timeout = 200;
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.3); RETURN NULL; END';
+        CREATE TRIGGER slow AFTER DELETE ON bank.accounts EXECUTE FUNCTION slow();
+        ALTER TABLE bank.accounts ENABLE ALWAYS TRIGGER slow",
+    )
+    .unwrap();
+    let _sink = site.spawn(&sink);
+    await_equal_copy(site);
+    site.control_postgres("stop");
+}
+
+pub fn reload_under_queries_that_overlap(site: &Site) {
+    site.start_postgres();
+    make_a_copy_without_a_column(site, &site.sink());
+    // A query ends when a newer one has the table, or when the sink has waited for it for 0.8 s.
+    let query = "DO $$ BEGIN PERFORM FROM bank.accounts; LOOP
+        PERFORM pg_stat_clear_snapshot(), pg_sleep(0.05);
+        EXIT WHEN EXISTS (TABLE gate) OR EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE relation = 'bank.accounts'::regclass AND CASE mode
+                WHEN 'AccessShareLock' THEN granted AND xact_start > now() AND clock_timestamp() > now() + '0.5 s'
+                WHEN 'AccessExclusiveLock' THEN query_start < clock_timestamp() - '0.8 s'::interval END);
+        END LOOP; END $$";
+    site.sql("CREATE TABLE gate ()").unwrap();
+    std::thread::scope(|scope| {
+        let keep_querying = || {
+            while site.sql("SELECT 1 FROM gate").is_ok_and(|rows| rows.is_empty()) {
+                let _may_lose_a_deadlock = site.sql(query);
+            }
+        };
+        scope.spawn(keep_querying);
+        scope.spawn(keep_querying);
+        let story = scope.spawn(|| {
+            let holders = "SELECT 1 FROM pg_locks WHERE relation = 'bank.accounts'::regclass";
+            eventually("a query runs", || site.sql(holders).ok().filter(|rows| !rows.is_empty()));
+            let _sink = site.spawn(&site.sink());
+            await_equal_copy(site);
+        });
+        let outcome = story.join();
+        site.sql("INSERT INTO gate DEFAULT VALUES").unwrap();
+        outcome.unwrap();
+    });
+    site.control_postgres("stop");
+}
+
+pub fn take_tls_from_the_environment(site: &Site) {
+    site.start(FEED);
+    site.start_postgres();
+    for (mode, words) in [("require", "TLS"), ("verify-full", "TLS"), ("required", "PGSSLMODE")] {
+        await_refusal(site, site.spawn_with(&[("PGSSLMODE", mode)], &site.sink()), words);
+    }
+    assert_eq!(crate::copied_epoch(site), None);
+    let _sink =
+        site.spawn_with(&[("PGSSLMODE", "require")], &format!("{}?sslmode=disable", site.sink()));
+    await_equal_copy(site);
     site.control_postgres("stop");
 }
 

@@ -132,7 +132,17 @@ impl Site {
     }
 
     pub fn spawn(&self, words: &str) -> Process {
-        Process(self.command(words).stderr(self.log()).spawn().unwrap())
+        self.spawn_with(&[], words)
+    }
+
+    pub fn spawn_with(&self, environment: &[(&str, &str)], words: &str) -> Process {
+        Process(
+            self.command(words)
+                .envs(environment.iter().copied())
+                .stderr(self.log())
+                .spawn()
+                .unwrap(),
+        )
     }
 
     fn log(&self) -> File {

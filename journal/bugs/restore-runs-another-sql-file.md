@@ -6,7 +6,7 @@
 
 **The cause.** The named file was compiled as a version 1. Any ledger that descends from that text accepts it as a relative, and swaps in its own version.
 
-**The fix.** The file is compared with the version of the very moment that is restored, from a backup, a store or an export. With `--tables-only` any file may still be named.
+**The fix.** The file is compared with the version of the very moment that is restored, from a backup, a store or an export. With `--tables-only`, an export still takes any file. A store takes the one that it runs, which an independent test of this fix found refused at first.
 
 **What it costs.** The moment is looked up twice.
 

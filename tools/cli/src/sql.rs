@@ -81,10 +81,10 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
                     first_difference(&old.source.text, &given.source.text),
                     path.display()
                 ),
-                None if sql_of_origin(matches).await.as_ref().is_some_and(is_given) => {
-                    run(compile_stored(&given)?).await
-                }
-                None => run(compile_anew()).await,
+                None => match sql_of_origin(matches).await.filter(is_given) {
+                    Some(origin) => run(compile_stored(&origin)?).await,
+                    None => run(compile_anew()).await,
+                },
             },
             Some(Some(stored)) if is_given(&stored) => run(compile_stored(&stored)?).await,
             Some(stored) => {

@@ -43,11 +43,18 @@ The largest node's peak in MiB, in single runs on four cores of a busy VM. The n
 | 16,000 events of 999 keys, embedded | 512 | 702 | 534 |
 | a chain of look-ups | 600 | 1,346 | 460 |
 
+**The cost.** With ample memory nothing is reduced or spilled. The simulator's example `stages`, in the same build and in two alternating runs each, took 4,226 and
+4,268 ns an event before, and 4,289 and 4,162 after (the sums of each stage's best tenth). The top rate of an optimised cluster was not measured.
+A small node has smaller epochs and fewer of them under way, and a pass over each finished one.
+
+Ledgers that 8be6bd15 had created and could no longer start, by the fourth and the fifth load, came back under the new code with all their events.
+
 ## Wrong guesses
 
 - Storing large returns in steps could have stalled a shard for good. One range waits for a flush, another has saved its rows for a checkpoint, and no flush
   may pass a checkpoint. So a checkpoint now waits for the slowest range's steps.
 - The fourth random shape took the hub to 483 MiB. One event's 60 MB of returns lay in two buffers that had each just doubled.
+- Spilling on the engine's thread seemed enough. But the jobs of 64 lanes can all end first, and a random shape took 483 MiB that way too. Jobs now spill what they make.
 - Spilling alone seemed enough for the chain of look-ups. The twelfth random shape had a table of 60 GB, and set out to spill all of it.
 
 ## What is not bounded

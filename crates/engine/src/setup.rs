@@ -97,8 +97,7 @@ impl Setup {
 
     /// The same for a part that comes in pieces.
     pub(crate) fn spill_pieces_if_over_share(&self, pieces: &mut [Spillable]) {
-        let loose = pieces.iter_mut().filter(|piece| !piece.is_spilled());
-        self.spill.keep_together(loose.collect(), self.batch_share_bytes());
+        self.spill.keep_together(pieces.iter_mut().collect(), self.batch_share_bytes());
     }
 
     /// A payload of one batch, which is spilled likewise.

@@ -62,7 +62,9 @@ impl Spill {
     }
 
     /// Keeps pieces in one file if they take more than `room_bytes`, as each may be too small for its own.
-    pub(crate) fn keep_together(&self, pieces: Vec<&mut Spillable>, room_bytes: usize) {
+    /// Those that are spilled already do not count.
+    pub(crate) fn keep_together(&self, mut pieces: Vec<&mut Spillable>, room_bytes: usize) {
+        pieces.retain(|piece| !piece.is_spilled());
         let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
         if self.0.is_none() || bytes <= room_bytes {
             return;

@@ -90,7 +90,7 @@ impl Shape {
         let shards = pick(&[1, 2, 4, 16]);
         Shape {
             shards: shards as u16,
-            lanes: lanes as u16,
+            lanes: if fitting == 0 && steps > 1 { 1 } else { lanes as u16 },
             epochs: if fitting == 0 { 1 } else { epochs },
             format: if steps > 1 || seed.is_multiple_of(2) { Format::NINTH } else { Format::FIRST },
             checkpoint: pick(&[1, 2, 11]),
@@ -178,6 +178,12 @@ fn the_largest_batches_of_all_lanes_fit_at_the_hub() {
 fn the_largest_events_of_all_lanes_fit_at_one_owner() {
     let job = Job { rows: 1_000, ids: 1 << 40, groups: 1, letters: 60_000, ..TRANSFER };
     Shape { epochs: 1, checkpoint: 1, events: 1, job, ..BACKLOG }.assert_fits();
+}
+
+#[test]
+fn what_the_jobs_of_many_lanes_make_at_once_fits() {
+    let job = Job { ids: 1 << 40, letters: 60_000, ..TRANSFER };
+    Shape { shards: 1, lanes: 64, epochs: 1, events: 25, job, ..BACKLOG }.assert_fits();
 }
 
 #[test]

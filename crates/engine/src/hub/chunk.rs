@@ -1,7 +1,6 @@
 //! A chunk: some consecutive transactions of a batch, which are declared together, and later
 //! [run](super::private) together.
 
-use bytes::Bytes;
 use ledgerline_api::erased::{
     KEY_PREFIX_BYTES, PackedKeys, Rules, TableSchema, TableSet, table_of,
 };
@@ -105,7 +104,7 @@ impl Stretch {
 #[derive(Default)]
 pub(crate) struct Chunk {
     /// Each [`Transaction`]. Events that were rejected while being declared have none.
-    pub(super) transactions: Bytes,
+    pub(super) transactions: Spillable,
     /// For each, where it ends, and where its uses do.
     pub(super) ends: Vec<(usize, usize)>,
     pub(super) keys: SortedKeys,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
-use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Spillable, Step};
+use ledgerline_protocol::{Epoch, LaneId, Name, ShardId, Step};
 
 use super::Product;
 use super::chunk::{self, Chunk};
@@ -33,8 +33,7 @@ pub(super) struct Passage {
 
 enum Stage {
     Declaring(Arc<Batch>, Vec<Option<Chunk>>),
-    /// Each chunk's transactions are apart from it, as they may be spilled.
-    Borrowing(Vec<(Chunk, Spillable)>),
+    Borrowing(Vec<Chunk>),
     Running(Vec<Option<Ran>>),
     /// It has these outcomes, and has had so many bodies from the hub.
     AtHub(Outcomes, u32),
@@ -48,10 +47,12 @@ impl Passage {
         let cuts = chunk::cut(&batch, context.layout());
         let chunks = cuts.iter().map(|_| None).collect();
         let urgency = context.setup.urgency_for(batch.declaring_bytes() / cuts.len());
+        let room_bytes = chunk_room_bytes(cuts.len(), &context.setup);
         for (index, cut) in cuts.into_iter().enumerate() {
             let batch = batch.clone();
             context.spawn_guarded(epoch, urgency, move |setup, guard| {
-                let chunk = chunk::declare(setup, (&batch, &cut), guard)?;
+                let mut chunk = chunk::declare(setup, (&batch, &cut), guard)?;
+                setup.spill.keep_together(vec![&mut chunk.transactions], room_bytes);
                 Ok(Product::Declared(lane, index, chunk.into()).into())
             });
         }
@@ -105,7 +106,9 @@ impl Passage {
         let loans = self.lenders.iter().map(|from| name(epoch, Step::Loan, from.0, lane.0));
         self.awaited = Some(mail.expect(loans, shard));
         mail.news.insert(epoch);
-        self.stage = Stage::Borrowing(set_aside(chunks, &setup));
+        let transactions = chunks.iter_mut().map(|chunk| &mut chunk.transactions);
+        setup.spill.keep_together(transactions.collect(), setup.batch_share_bytes());
+        self.stage = Stage::Borrowing(chunks);
         Ok(Some(declared))
     }
 
@@ -119,7 +122,7 @@ impl Passage {
         while let Some(mut payloads) = mail.collect(&mut self.awaited, shard)? {
             match std::mem::replace(&mut self.stage, Stage::Over) {
                 Stage::Borrowing(chunks)
-                    if chunks.iter().all(|(chunk, _)| chunk.facts.transactions == 0) =>
+                    if chunks.iter().all(|chunk| chunk.facts.transactions == 0) =>
                 {
                     return Ok(Some(Outcomes::default()));
                 }
@@ -145,7 +148,7 @@ impl Passage {
 
     fn run(
         &mut self,
-        chunks: Vec<(Chunk, Spillable)>,
+        chunks: Vec<Chunk>,
         loans: Vec<Pieces>,
         (facts, spares): (Facts, &SpareFrames),
         Shard { context, .. }: &mut Shard,
@@ -155,8 +158,9 @@ impl Passage {
         let each = ranges / usize::from(layout.shards);
         loans.iter().all(|it| it.len() == chunks.len() * each).then_some(()).ok_or(MISSHAPEN)?;
         let share_bytes = limits.slice_bytes / chunks.len();
+        let kept_bytes = chunk_room_bytes(chunks.len(), &context.setup);
         self.stage = Stage::Running(chunks.iter().map(|_| None).collect());
-        for (index, (mut chunk, transactions)) in chunks.into_iter().enumerate() {
+        for (index, mut chunk) in chunks.into_iter().enumerate() {
             let mut by_range = vec![Bytes::new(); ranges];
             for (lender, pieces) in self.lenders.iter().zip(&loans) {
                 let own = &pieces[index * each..][..each];
@@ -165,15 +169,15 @@ impl Passage {
             let room_bytes = share_bytes.max(2 * limits.small_row_bytes * chunk.facts.keys);
             let spares = spares.clone();
             context.spawn_guarded(self.epoch, Urgency::RunsBeside, move |setup, guard| {
-                chunk.transactions = transactions.into_memory();
+                let transactions = std::mem::take(&mut chunk.transactions).into_memory();
                 let mut ran = private::run(
                     (setup, &spares, guard),
                     (facts, lane, room_bytes),
-                    &chunk,
+                    (&chunk, &transactions),
                     &by_range,
                 )?;
-                // Any number of chunks may wait for the batch's last.
-                ran.set_aside(share_bytes.max(setup.batch_share_bytes()), setup);
+                let made = ran.early.iter_mut().chain([&mut ran.work, &mut ran.outcomes.bodies]);
+                setup.spill.keep_together(made.collect(), kept_bytes);
                 Ok(Product::Ran(lane, index, ran).into())
             });
         }
@@ -199,7 +203,7 @@ impl Passage {
             mail.send(name(epoch, Step::EarlyReturn, lane, to.0), pieces, shard)?;
         }
         let mut outcomes = Outcomes { bodies: vec![Vec::new(); 2], ..Outcomes::default() };
-        let own = Vec::from_iter(chunks.iter().map(|chunk| chunk.outcomes.bodies.clone().into()));
+        let own = Vec::from_iter(chunks.iter().map(|chunk| chunk.outcomes.bodies.clone()));
         Mail::compare(name(epoch, Step::OwnOutcomes, lane, lane), &own, shard)?;
         chunks.iter().for_each(|chunk| outcomes.body_of.extend_from_slice(&chunk.runner_of));
         chunks.into_iter().for_each(|chunk| add(&mut outcomes, 0, chunk.outcomes, false, shard));
@@ -218,12 +222,10 @@ impl Passage {
     }
 }
 
-/// Takes the chunks' transactions out. If those are over their batch's share, they wait on disk together.
-fn set_aside(mut chunks: Vec<Chunk>, setup: &Setup) -> Vec<(Chunk, Spillable)> {
-    let take = |chunk: &mut Chunk| std::mem::take(&mut chunk.transactions).into();
-    let mut all: Vec<Spillable> = chunks.iter_mut().map(take).collect();
-    setup.spill_pieces_if_over_share(&mut all);
-    chunks.into_iter().zip(all).collect()
+/// What a job may leave in memory of one of a batch's chunks. Every lane's jobs may end before the engine's thread
+/// has spilled what the first has made, so they spill the rest themselves.
+fn chunk_room_bytes(chunks: usize, setup: &Setup) -> usize {
+    2 * setup.batch_share_bytes() / chunks
 }
 
 /// The pieces for one shard's ranges, from chunks that each have one for every range.
@@ -238,9 +240,10 @@ fn for_shard<'a, Piece: Clone + 'a>(
 
 /// Adds to the outcomes of the lane or the hub. Unusually large ones wait on disk.
 fn add(all: &mut Outcomes, runner: usize, more: runner::Outcomes, has_more: bool, shard: &Shard) {
-    let (setup, mut body) = (&shard.context.setup, Spillable::from(more.bodies));
+    let (setup, mut body) = (&shard.context.setup, more.bodies);
     let usual_bytes = all.body_of.len() * USUAL_OUTCOME_BYTES;
-    if has_more || body.len() > usual_bytes.min(setup.batch_share_bytes()) {
+    let is_large = has_more || body.len() > usual_bytes.min(setup.batch_share_bytes());
+    if is_large && !body.is_spilled() {
         body = setup.spill.keep(body);
     }
     all.bodies[runner].extend(Some(body).filter(|body| !body.is_empty()));

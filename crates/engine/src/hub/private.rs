@@ -40,14 +40,6 @@ pub(crate) struct Ran {
     pub(super) early: Vec<Spillable>,
 }
 
-impl Ran {
-    /// Spills what it has for the hub and the owners, if that is over `room_bytes`.
-    pub(super) fn set_aside(&mut self, room_bytes: usize, setup: &Setup) {
-        let pieces = self.early.iter_mut().chain([&mut self.work]);
-        setup.spill.keep_together(pieces.filter(|piece| !piece.is_spilled()).collect(), room_bytes);
-    }
-}
-
 /// What a chunk has been lent, and what it gives back.
 struct Loans<'a> {
     /// For each range.
@@ -93,14 +85,13 @@ struct Member<'a> {
 pub(super) fn run(
     (setup, spares, guard): (&Setup, &SpareFrames, &dyn Guard),
     (facts, lane, room_bytes): (Facts, LaneId, usize),
-    chunk: &Chunk,
+    (chunk, transactions): (&Chunk, &[u8]),
     loans: &[Bytes],
 ) -> Result<Ran, Unfinished> {
     let mut loans = Loans::read(loans, &chunk.keys.counts)?;
     let (mut runner, mut room_bytes) = (Runner::new(setup, facts, spares), Some(room_bytes));
     let mut runner_of = Vec::with_capacity(chunk.ends.len());
-    let mut work =
-        Vec::with_capacity(chunk.transactions.len() + USUAL_MENTION_BYTES * chunk.facts.keys);
+    let mut work = Vec::with_capacity(transactions.len() + USUAL_MENTION_BYTES * chunk.facts.keys);
     let mut bodies = Vec::with_capacity(16 * chunk.ends.len());
     let (mut writes, mut produced_bytes) = (0_u128, 0);
     let (mut members, mut slots, mut start) = (Vec::new(), Vec::new(), (0, 0));
@@ -115,9 +106,9 @@ pub(super) fn run(
             prefetch(&loans.lent, used.place as usize);
         }
         for &end in ends {
-            prefetch_after(&chunk.transactions, start.0, 3);
+            prefetch_after(transactions, start.0, 3);
             prefetch(&chunk.keys.uses, start.1 + (end.1 - start.1) * group_size);
-            let bytes = &chunk.transactions[start.0..end.0];
+            let bytes = &transactions[start.0..end.0];
             let uses = &chunk.keys.uses[start.1..end.1];
             let mut first_slot = None;
             if room_bytes.is_some()

@@ -77,7 +77,7 @@ struct Read {
 /// Some consecutive transactions' outcomes, each as a byte string.
 #[derive(Default)]
 pub(super) struct Outcomes {
-    pub bodies: Bytes,
+    pub bodies: Spillable,
     /// About the bytes of their rows and outcomes.
     pub weight: u64,
     /// The digest of the rows that they changed.
@@ -499,11 +499,11 @@ impl Outcomes {
     pub fn into_pieces(self) -> [Bytes; 2] {
         let mut sums = self.writes.to_le_bytes().to_vec();
         sums.put_number(self.weight);
-        [sums.into(), self.bodies]
+        [sums.into(), self.bodies.into_memory()]
     }
 
     pub fn from_pieces([sums, bodies]: [Bytes; 2]) -> Result<Outcomes, Malformed> {
         let mut sums = Reader(&sums);
-        Ok(Outcomes { writes: sums.fixed_wide()?, weight: sums.number()?, bodies })
+        Ok(Outcomes { writes: sums.fixed_wide()?, weight: sums.number()?, bodies: bodies.into() })
     }
 }

@@ -16,7 +16,8 @@ use super::load::{self, TABLES, live};
 use crate::fixture::*;
 use crate::ledger::Ledger;
 
-const MEMORY_BYTES: u64 = 32 << 20;
+/// Resident tables reserve most of it, and the cache must still have room for a row in every slot.
+const MEMORY_BYTES: u64 = 192 << 20;
 
 pub struct Node {
     /// `None` while the node is down.

@@ -14,9 +14,13 @@ That minute is what lets an idle ledger keep time with one epoch in 30 s. The op
 | --- | --- |
 | an epoch makes no headway | 1 s |
 | no replica of some shard has spoken | three rounds of progress reports, which is 3 s in a small cluster |
-| the leader of lane 0's log is out of reach | as long as the log's client takes, and 0.5 s |
+| some shard reaches no leader of one of its lanes' logs | as long as the log's client takes, and up to 1.5 s |
+| the lease has lapsed | 1 s |
 | the replica itself did not run | 2 s |
 | the lane takes no events, as while the order log is full | at once |
+
+**A wrong guess.** At first only lane 0's own reach counted. An independent test, by a model, cut another shard off from the log servers of an idle ledger, and
+let a lease lapse, and a retry paid twice in both. A node's notice now ends in one more byte while it lacks a log, which the previous release ignores.
 
 **The cost.** Epochs that each take over a second slow the time down, so rows and lane 0's idempotency keys live longer. That holds only for
 applications with a table that expires. A stopped clock cannot tell how old a sibling's losing batch is, so none is adopted meanwhile.

@@ -12,3 +12,6 @@ an id from before the upgrade.
 **The cost.** Each float that is read or skipped is printed and parsed. It needs the fourth rules.
 
 **Tests.** `a_float_arrives_with_the_digits_that_it_prints` and `a_float_that_the_third_rules_have_read_is_still_repeated`.
+
+**The first fix missed a retry** that also differed in a field which is no input, as an independent test, by a model, found. SQL then goes by the digest of
+the arguments, which had changed. Such an event now also carries the digest that the third rules would have made.

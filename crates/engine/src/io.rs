@@ -117,8 +117,10 @@ pub enum Input {
     Backlog(bool),
     /// Whether the order log is full. Events and reads then wait, and checkpoints make room.
     LogIsFull(bool),
-    /// Whether this node reaches the leader of lane 0's log. If not, the ledger's time stands still.
+    /// Whether this node and each other shard reach their lanes' logs. If not, the ledger's time stands still.
     LogIsReached(bool),
+    /// Whether the ledger may not answer for want of a lease. Its time then stands still too.
+    LeaseHasLapsed(bool),
     /// The order log has lost its end. This epoch ends in a checkpoint, and no later batch counts.
     /// It must come before any record, and to every replica.
     LogEndsAt(Epoch),

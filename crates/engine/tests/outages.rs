@@ -307,6 +307,18 @@ fn an_outage_uses_up_no_lifetime_whether_or_not_events_wait_in_it() {
 }
 
 #[test]
+fn a_lapsed_lease_uses_up_no_lifetime_of_an_idle_ledger() {
+    EXPIRES.set(true);
+    let mut ledger = Ledger::new(settings_that_never_refuse());
+    let before_s = ledger.time_after_an_event_s();
+    ledger.give(0, Input::LeaseHasLapsed(true));
+    ledger.run_for(Duration::from_secs(25));
+    ledger.give(0, Input::LeaseHasLapsed(false));
+    ledger.run_for(Duration::from_secs(5));
+    assert!(ledger.time_after_an_event_s().abs_diff(before_s + 6) <= 1);
+}
+
+#[test]
 fn the_time_keeps_pace_while_epochs_finish_though_no_checkpoint_does() {
     let mut ledger = Ledger::new(settings_that_never_refuse());
     for _ in 0..10 {

@@ -45,6 +45,8 @@ pub struct Notice {
     pub counted: Option<CountedTime>,
     /// What it has to go by, also while it gives no count.
     pub time_basis: TimeBasis,
+    /// Whether the leader of one of its lanes' logs is out of its reach.
+    pub lacks_a_log: bool,
 }
 
 /// What a node has, besides the clocks, to tell the time by. The weakest comes first.
@@ -70,7 +72,8 @@ pub struct CountedTime {
 
 impl Notice {
     fn encode(&self) -> Bytes {
-        let Notice { token, reference, sighting, reaches_kafka, counted, time_basis } = *self;
+        let Notice { token, reference, sighting, reaches_kafka, counted, time_basis, lacks_a_log } =
+            *self;
         let flags = [reference.is_some(), sighting.is_some(), reaches_kafka].map(u8::from);
         let mut bytes = [&[NOTICE][..], &flags].concat();
         bytes.put_u64_le(token);
@@ -80,6 +83,7 @@ impl Notice {
         let spans = counted.map(|counted| [counted.time, counted.unconfirmed]).unwrap_or_default();
         spans.iter().for_each(|span| bytes.put_u64_le(span.as_millis() as u64));
         bytes.put_u8(time_basis as u8);
+        bytes.extend(lacks_a_log.then_some(1));
         bytes.into()
     }
 
@@ -104,6 +108,7 @@ impl Notice {
             reaches_kafka: reaches_kafka == 1,
             counted: (!time.is_zero()).then_some(CountedTime { time, unconfirmed }),
             time_basis,
+            lacks_a_log: rest.first() == Some(&1),
         })
     }
 }

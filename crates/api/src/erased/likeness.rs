@@ -30,6 +30,8 @@ type NameDigest = [u8; 3];
 const KEY_NAME: &[u8] = b"\xffkey";
 /// Likewise for a second digest of the member before it, which also goes by its [variants](ValueDigests::bare).
 const VARIANTS_NAME: &[u8] = b"\xffvariants";
+/// Likewise for 24 bits of the digest that the third rules made of its packed form.
+const EARLIER_NAME: &[u8] = b"\xffearlier";
 /// Takes the place of each byte that is not UTF-8 while JSON is split into members. It is valid only
 /// within a string.
 const STAND_IN: u8 = 0x7f;
@@ -49,7 +51,10 @@ pub(super) enum Resemblance {
 #[derive(Clone, Copy)]
 pub(super) enum Listed<'a> {
     /// No other event is [alike](Resemblance::Alike).
-    Nothing,
+    Nothing {
+        /// What the third rules took for the event's packed form, if that was something else.
+        earlier: Option<&'a [u8]>,
+    },
     Members {
         key: Option<&'a [u8]>,
         /// Whether the stream could make use of an outline.
@@ -95,8 +100,11 @@ impl<'a> Likeness<'a> {
                 }
             })
         });
-        if count > MOST_MEMBERS || values.is_none() || matches!(listed, Listed::Nothing) {
+        if count > MOST_MEMBERS || values.is_none() || matches!(listed, Listed::Nothing { .. }) {
             out.truncate(start + 9);
+        }
+        if let Listed::Nothing { earlier: Some(packed) } = listed {
+            out.extend(member_digest(EARLIER_NAME, super::once::digest(packed) >> 32));
         }
         let needs_outline = is_nested || count > MOST_MEMBERS;
         if let Listed::Members { key: Some(key), .. } = listed {
@@ -147,7 +155,10 @@ impl<'a> Likeness<'a> {
         let difference = self.digest ^ first.digest;
         if reads_key && self.key().zip(first.key()).is_some_and(|(own, first)| own != first) {
             Resemblance::Other
-        } else if difference >> 32 == 0 || difference << 32 == 0 {
+        } else if difference >> 32 == 0
+            || difference << 32 == 0
+            || self.members == [member_digest(EARLIER_NAME, first.digest)]
+        {
             Resemblance::Same
         } else if are_alike(&self.members_that(read), &first.members_that(read))
             || probe.and_then(|probe| first.differs_only_in_ignored(probe, read)) == Some(true)

@@ -66,6 +66,7 @@ pub struct Replica {
     backlog: bool,
     log_is_full: bool,
     log_is_reached: bool,
+    lease_has_lapsed: bool,
     /// Since when new events have waited for a checkpoint.
     full_since: Option<Duration>,
     /// For how long they have, since the last epoch was done.
@@ -140,6 +141,7 @@ impl Replica {
             backlog: false,
             log_is_full: false,
             log_is_reached: true,
+            lease_has_lapsed: false,
             full_since: None,
             held_back: Duration::ZERO,
             tell_progress_at: now,
@@ -419,7 +421,9 @@ impl Replica {
             is_full: unsaved_bytes > most,
             is_nearly_full: unsaved_bytes > most - most / 4,
             log_is_full: self.log_is_full,
-            is_connected: self.log_is_reached && context.builds.hears_every_shard(context.now),
+            is_connected: self.log_is_reached
+                && !self.lease_has_lapsed
+                && context.builds.hears_every_shard(context.now),
             backpressure_on_reads: self.log_is_full
                 || unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),

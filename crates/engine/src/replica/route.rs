@@ -141,6 +141,7 @@ impl Replica {
             Input::Backlog(backlog) => self.backlog = backlog,
             Input::LogIsFull(is_full) => self.log_is_full = is_full,
             Input::LogIsReached(is_reached) => self.log_is_reached = is_reached,
+            Input::LeaseHasLapsed(has_lapsed) => self.lease_has_lapsed = has_lapsed,
             Input::LogEndsAt(last) => self.lanes.iter_mut().for_each(|it| it.ends_at = Some(last)),
             Input::Stop(stop) => self.stop(stop),
         }

@@ -67,7 +67,7 @@ pub(crate) struct Pace {
     pub is_nearly_full: bool,
     /// The order log has room only for the batches that are under way, and for checkpoints.
     pub log_is_full: bool,
-    /// This replica reaches the order log, and hears from every shard.
+    /// The order log is within reach, any lease holds, and this replica hears from every shard.
     pub is_connected: bool,
     /// No reads either, as their rows and payloads are kept too.
     pub backpressure_on_reads: bool,

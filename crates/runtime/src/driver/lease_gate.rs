@@ -21,11 +21,18 @@ pub(super) struct LeaseGate {
     /// At most one for each lane, as the replica asks again only once it has its answer.
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
+    /// What the replica was last told of the lease, and when that was looked at.
+    told: (bool, Duration),
 }
 
 impl LeaseGate {
     pub fn new(backups: Arc<Backups>) -> LeaseGate {
-        LeaseGate { backups, inputs: VecDeque::new(), outputs: VecDeque::new() }
+        LeaseGate {
+            backups,
+            inputs: VecDeque::new(),
+            outputs: VecDeque::new(),
+            told: Default::default(),
+        }
     }
 
     /// As [`Replica::handle`], unless the input must wait for a renewal.
@@ -38,6 +45,12 @@ impl LeaseGate {
 
     /// As [`Replica::poll`], without the outputs that must wait. Those come in order after a renewal.
     pub fn poll(&mut self, replica: &mut Replica, now: Duration) -> Option<Output> {
+        if self.told.1 + RENEWAL_POLL <= now {
+            let has_lapsed = self.backups.lease.has_lapsed();
+            if std::mem::replace(&mut self.told, (has_lapsed, now)).0 != has_lapsed {
+                replica.handle(Input::LeaseHasLapsed(has_lapsed), now);
+            }
+        }
         if self.holds_any() && !self.backups.lease.has_lapsed() {
             if let Some(output) = self.outputs.pop_front() {
                 return Some(output);

@@ -109,12 +109,18 @@ fn a_field_that_is_no_input_is_not_read_but_by_the_third_rules() {
 #[test]
 fn a_float_that_the_third_rules_have_read_is_still_repeated() {
     let mut ledger = harness(&echo("numeric"));
-    let mut send = |rules| {
-        let value = record(&[("x", single(19.99, rules)), ("id", token(Token::Text(b"a")))]);
+    let mut send = |price, rules, attempt| {
+        let value = record(&[
+            ("x", single(price, rules)),
+            ("id", token(Token::Text(b"a"))),
+            ("attempt", token(Token::Integer(attempt))),
+        ]);
         ledger.send("echo_it", event(value))
     };
-    let mut first = send(Rules::Third);
+    let mut first = send(19.99, Rules::Third, 1);
     assert_eq!(first["x"], "19.989999771118164");
     first["repeat"] = true.into();
-    assert_eq!(send(Rules::Fourth), first);
+    assert_eq!(send(19.99, Rules::Fourth, 1), first);
+    assert_eq!(send(19.99, Rules::Fourth, 2), first);
+    assert_eq!(send(19.98, Rules::Fourth, 2)["reason"], "id_reused");
 }

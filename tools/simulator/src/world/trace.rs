@@ -122,6 +122,7 @@ fn describe_input(input: &Input) -> String {
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
         Input::LogIsFull(is_full) => format!("LogIsFull {is_full}"),
         Input::LogIsReached(is_reached) => format!("LogIsReached {is_reached}"),
+        Input::LeaseHasLapsed(has_lapsed) => format!("LeaseHasLapsed {has_lapsed}"),
         Input::LogEndsAt(last) => format!("LogEndsAt {last}"),
         Input::Format(format) => format!("Format: {format}"),
         Input::Stop(stop) => format!("Stop: {stop}"),

@@ -1,5 +1,6 @@
 //! Declaring one event: its id, its keys and its packed form.
 
+use std::borrow::Cow;
 use std::fmt::{Display, Write};
 
 use super::StreamSchema;
@@ -14,7 +15,7 @@ use crate::erased::{
 use crate::key_set::{Access, KeySet};
 use crate::packed::PackedKeys;
 use crate::rules::Rules;
-use crate::{Keys, Rejection, SourceRecord, outcome, panics};
+use crate::{Fields, Keys, Rejection, SourceRecord, outcome, panics};
 
 /// How an event declares its id's outcome.
 const RUNNABLE: Access = Access { reads: true, writes: true };
@@ -251,7 +252,15 @@ impl StreamSchema {
         let has_outcome = self.outcomes.is_some() && out.has_id && out.rejection.is_empty();
         if let Some(value) = event.value().filter(|_| has_outcome && out.rules >= Rules::Third) {
             match self.logic.sameness(value) {
-                Some(same) => out.add_likeness(value, Some(&same), Listed::Nothing),
+                Some(same) => {
+                    let earlier =
+                        self.earlier_sameness(value, out.rules).filter(|earlier| *earlier != same);
+                    out.add_likeness(
+                        value,
+                        Some(&same),
+                        Listed::Nothing { earlier: earlier.as_deref() },
+                    );
+                }
                 None => {
                     let may_outline = self.can_be_probed && out.rules >= Rules::Fourth;
                     let listed = Listed::Members { key: record.key_unseen(), may_outline };
@@ -259,6 +268,14 @@ impl StreamSchema {
                 }
             }
         }
+    }
+
+    /// The third rules read a float with other digits, and an id may have been used under them.
+    #[inline]
+    fn earlier_sameness(&self, value: &[u8], rules: Rules) -> Option<Vec<u8>> {
+        let Cow::Owned(plain) = Fields::without_notes(value) else { return None };
+        let sameness = || panics::contain(|| self.logic.sameness(&plain)).ok()?;
+        (rules >= Rules::Fourth).then(|| Rules::Third.govern(sameness))?
     }
 
     /// Earlier code may have applied an event that no longer parses. So its rejection waits for the outcomes
@@ -282,7 +299,7 @@ impl StreamSchema {
         out.pack_rejection(None, None);
         if out.is_deferred {
             let listed = match self.id_place {
-                IdPlace::Member(_) => Listed::Nothing,
+                IdPlace::Member(_) => Listed::Nothing { earlier: None },
                 IdPlace::Unknown => Listed::Members { key, may_outline: false },
             };
             let same = self.logic.sameness(value);

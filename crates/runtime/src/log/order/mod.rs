@@ -11,6 +11,7 @@ mod halted;
 mod judge;
 mod last_read;
 mod lookout;
+mod reach;
 mod reader;
 mod recover;
 mod replicas;
@@ -170,7 +171,7 @@ impl OrderLog {
             tasks.spawn_on(reader.run(requests), wire(0));
             (id, Lane { appends, reads, taken: watch::Sender::default() })
         });
-        let lanes: BTreeMap<_, _> = lanes.collect();
+        let lanes = lanes.collect();
         let records = setup.bulletins.siblings_records.subscribe();
         tasks.spawn_on(expect_records(client.clone(), records), wire(0));
         let retired = watch::Sender::default();
@@ -190,9 +191,7 @@ impl OrderLog {
         }
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
-        if lanes.contains_key(&LaneId(0)) {
-            tasks.spawn(report_reach(client.clone(), setup.clone()));
-        }
+        tasks.spawn(reach::report(client.clone(), setup.clone()));
         Ok(OrderLog {
             replication: setup.config.log_replication(),
             clock_readings: clocks::follow(&client, tasks),
@@ -364,18 +363,6 @@ async fn hold_events_while_full(client: Client, setup: Arc<Setup>) -> Result<()>
         setup.inputs.send(Input::LogIsFull(is_full));
         client.use_reserve(is_full);
         is_full = !is_full;
-    }
-}
-
-/// An idle replica appends nothing, so it would not notice by itself that the order log is down.
-async fn report_reach(client: Client, setup: Arc<Setup>) -> Result<()> {
-    let mut is_reached = true;
-    loop {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        if client.reaches_leader(0) != is_reached {
-            is_reached = !is_reached;
-            setup.inputs.send(Input::LogIsReached(is_reached));
-        }
     }
 }
 

@@ -158,6 +158,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
 - [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
+- [Groups stood still while only the proxy could not reach their coordinator](proxy-strands-groups.md)
 - [No new consumer group formed while others were deleted](deleting-groups-keeps-new-ones-out.md)
 - [A node that sent its clients away failed new franz-go producers for good](parting-node-fails-franz-go.md)
 - [A node that had missed a deploy answered 404 for a row that existed](stale-node-denies-new-names.md)

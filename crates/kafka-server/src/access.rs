@@ -26,6 +26,10 @@ pub(crate) struct Rights {
 }
 
 impl Rights {
+    pub fn token(&self) -> &[u8] {
+        &self.token
+    }
+
     pub fn may_produce(&self) -> bool {
         self.grant.role >= Role::Write
     }

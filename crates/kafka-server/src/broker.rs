@@ -1,11 +1,13 @@
 //! What one node's connections share.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_kafka::ProducedLimits;
+use ledgerline_security::Connector;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -35,6 +37,8 @@ pub struct Settings {
     pub is_alone: bool,
     /// Whether connections also need memory for TLS.
     pub has_tls: bool,
+    /// How it reaches the other nodes' ports, to relay for the proxy.
+    pub connector: Arc<dyn Fn() -> io::Result<Connector> + Send + Sync>,
 }
 
 impl Settings {
@@ -49,6 +53,7 @@ impl Settings {
             librdkafka_ids: 4,
             is_alone: false,
             has_tls: false,
+            connector: Arc::new(|| Ok(Connector::default())),
         }
     }
 }

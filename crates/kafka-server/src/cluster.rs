@@ -102,6 +102,10 @@ impl Cluster {
         self.nodes.iter().find(|node| node.number == number)
     }
 
+    pub(crate) fn is_other_up(&self, number: u16) -> bool {
+        number != self.own && self.node(number).is_some_and(|node| node.is_up)
+    }
+
     /// Every node that is up and every fallback, under each of its `ids`.
     pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
         let nodes = self.nodes.iter().filter(|node| node.is_up).chain(&self.fallbacks);

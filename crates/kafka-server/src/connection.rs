@@ -13,12 +13,13 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use kafka_protocol::messages::{
-    ApiKey, ApiVersionsRequest, SaslAuthenticateRequest, SaslHandshakeRequest,
+    ApiKey, ApiVersionsRequest, MetadataRequest, SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::Encodable;
 
 use crate::access::{Login, Rights};
 use crate::groups::ConnectionNumber;
+use crate::marks::RELAY_TAG;
 use crate::memory::{Allowance, SMALL_RESPONSE_BYTES, admit_stranger};
 use crate::metadata::Software;
 use crate::produce::{Flows, Producing};
@@ -50,6 +51,7 @@ pub struct Connection {
     /// How many responses come before the first to a request that is no greeting, once there is such a request.
     greetings_unanswered: Option<usize>,
     has_served: bool,
+    relay_target: Option<u16>,
     /// Whether it has asked what only a consumer or an idempotent producer asks.
     is_safe_to_move: bool,
     software: Software,
@@ -90,6 +92,7 @@ impl Connection {
             is_closing: false,
             greetings_unanswered: None,
             has_served: false,
+            relay_target: None,
             is_safe_to_move: false,
             software: Software::Other,
             broker,
@@ -133,6 +136,11 @@ impl Connection {
     /// Whether the client has had a response to anything but its greetings.
     pub(crate) fn has_served(&self) -> bool {
         self.has_served
+    }
+
+    /// The node that is to get all further requests, if the proxy has asked for that.
+    pub(crate) fn relay_target(&self) -> Option<u16> {
+        self.relay_target
     }
 
     /// Whether the client has sent a batch without a sequence.
@@ -287,7 +295,14 @@ impl Connection {
             ApiKey::InitProducerId => soon!(produce::init_producer_id),
             ApiKey::ListOffsets => soon!(offsets::list_offsets),
             ApiKey::OffsetForLeaderEpoch => soon!(offsets::offset_for_leader_epoch),
-            ApiKey::Metadata => perhaps_large!(metadata::metadata),
+            ApiKey::Metadata => {
+                let request: MetadataRequest = body.decode()?;
+                let asked = request.unknown_tagged_fields.get(&RELAY_TAG);
+                let asked = asked.and_then(|number| number.first_chunk().copied());
+                let is_up = |&number: &u16| self.broker.ledger.cluster().is_other_up(number);
+                self.relay_target = asked.map(u16::from_be_bytes).filter(is_up);
+                Pending::Other(within_room(call, asker, request, metadata::metadata).boxed())
+            }
             ApiKey::DescribeCluster => soon!(metadata::describe_cluster),
             ApiKey::FindCoordinator => soon!(metadata::find_coordinator),
             ApiKey::DescribeConfigs => perhaps_large!(admin::describe_configs),

@@ -27,6 +27,7 @@ mod connection;
 mod fetch;
 mod groups;
 mod ledger;
+mod line;
 mod listener;
 mod marks;
 mod memory;
@@ -35,6 +36,7 @@ mod newcomers;
 mod offsets;
 mod produce;
 mod proxy;
+mod relay;
 mod transfer;
 mod wire;
 

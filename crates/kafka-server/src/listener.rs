@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, poll_fn};
+use futures::future::{BoxFuture, poll_fn, ready};
 use futures::{FutureExt, StreamExt};
 use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_security::Acceptor;
@@ -30,6 +30,7 @@ use crate::memory::LEAST_ALLOWANCE_BYTES;
 use crate::newcomers::{
     Crowd, IDLE_PATIENCE, IDLE_WHEN_CROWDED, STRANGER_PATIENCE, accept, seats_for_strangers,
 };
+use crate::relay::relay;
 use crate::transfer::{
     BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, Unanswered, frames_from,
     read_frame,
@@ -191,6 +192,11 @@ async fn converse(
     let mut changed = pin!(change_from(Openness::Open));
     loop {
         let is_idle = connection.is_idle() && outbox.is_empty();
+        if is_idle && let Some((target, rights)) = connection.relay_target().zip(connection.grant())
+        {
+            let requests = requests.take_while(|_| ready(port.pauses.count() == earlier_pauses));
+            return Box::pin(relay(&port.broker, (target, rights), requests, outbox)).await;
+        }
         tokio::select! {
             biased;
             openness = &mut changed => match openness {

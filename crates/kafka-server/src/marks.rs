@@ -12,6 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The tag of the field, in the request and in the response.
 pub(crate) const MARKS_TAG: i32 = 10_001;
 
+/// The tag of a field of that request, which asks the node to relay the connection to another.
+pub(crate) const RELAY_TAG: i32 = 10_002;
+
 /// Digests of what a configuration file says of its ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Whereabouts {

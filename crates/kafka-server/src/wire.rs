@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse, RequestHeader, ResponseHeader};
@@ -211,4 +211,11 @@ pub(crate) fn code<T>(outcome: &Result<T, ResponseError>) -> i16 {
 /// A negative time counts as none.
 pub(crate) fn millis(milliseconds: i32) -> Duration {
     Duration::from_millis(milliseconds.try_into().unwrap_or(0))
+}
+
+pub(crate) fn with_length(frame: &[u8]) -> BytesMut {
+    let mut bytes = BytesMut::with_capacity(size_of::<u32>() + frame.len());
+    bytes.put_u32(frame.len() as u32);
+    bytes.put_slice(frame);
+    bytes
 }

@@ -12,7 +12,9 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_security::{Acceptor, Renewed, Secret, SecretSource, TestFiles, TlsFiles, renewal};
+use ledgerline_security::{
+    Acceptor, Connector, Renewed, Secret, SecretSource, TestFiles, TlsFiles, renewal,
+};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 
@@ -194,6 +196,13 @@ impl SecurityConfig {
     pub fn client_acceptor(&self) -> Result<Acceptor> {
         let acceptor = self.http.as_ref().map(TlsFiles::acceptor).transpose();
         Ok(acceptor.context("in [security.http]")?.unwrap_or_default())
+    }
+
+    /// The TLS with which to dial those ports. It shows no certificate.
+    pub fn client_connector(&self) -> Result<Connector> {
+        let trusted = self.http.as_ref().map(|files| TlsFiles::trusting(files.ca.clone()));
+        let connector = trusted.as_ref().map(TlsFiles::connector).transpose();
+        Ok(connector.context("in [security.http]")?.unwrap_or_default())
     }
 
     /// Fails if the mesh would listen there without the protections that it needs.

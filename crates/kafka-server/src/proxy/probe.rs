@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kafka_protocol::messages::{MetadataResponse, SaslAuthenticateRequest, SaslHandshakeRequest};
+use kafka_protocol::messages::MetadataResponse;
 use ledgerline_config::LONGEST_PAUSE;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::link::Line;
 use super::ownership::Claim;
 use super::routes::Health;
 use super::{Directions, Proxy};
-use crate::wire::text;
+use crate::line::Line;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 /// A move repeats only what is unanswered, so a false alarm is cheap.
@@ -186,12 +185,8 @@ fn start_watching(proxy: Arc<Proxy>, node: u16) {
 async fn log_in(proxy: &Proxy, address: &str) -> io::Result<Line> {
     // A probe has one response at a time. It must not wait behind the clients', or its node would seem silent.
     let mut line = Line::dial(&proxy.settings.connector, address, None).await?;
-    let Some(token) = &proxy.settings.token else { return Ok(line) };
-    line.call(&SaslHandshakeRequest::default().with_mechanism(text("PLAIN")), 1).await?;
-    let login = format!("\0proxy\0{}", token()?.expose());
-    let request = SaslAuthenticateRequest::default().with_auth_bytes(login.into());
-    match line.call(&request, 1).await?.error_code {
-        0 => Ok(line),
-        _ => Err(io::Error::other("it refuses this proxy's token; check [security.tokens]")),
+    if let Some(token) = &proxy.settings.token {
+        line.log_in(token()?.expose().as_bytes()).await?;
     }
+    Ok(line)
 }

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
     ApiKey, BrokerId, DescribeClusterResponse, FetchRequest, FindCoordinatorResponse,
     MetadataResponse, ProduceRequest,
@@ -11,10 +11,10 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::Batches;
 
-use super::link::decode_response;
 use super::routes::number_of;
 use crate::Close;
-use crate::wire::Call;
+use crate::line::decode_response;
+use crate::wire::{Call, with_length};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -120,11 +120,4 @@ pub(super) fn readdress(
         _ => return Ok(with_length(&response)),
     };
     Ok(answer.map_err(io::Error::other)?.bytes)
-}
-
-pub(super) fn with_length(frame: &[u8]) -> BytesMut {
-    let mut bytes = BytesMut::with_capacity(size_of::<u32>() + frame.len());
-    bytes.put_u32(frame.len() as u32);
-    bytes.put_slice(frame);
-    bytes
 }

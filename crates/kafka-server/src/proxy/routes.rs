@@ -7,6 +7,7 @@ use kafka_protocol::messages::{BrokerId, MetadataResponse};
 use tokio::time::Instant;
 
 use crate::cluster::ID_STRIDE;
+use crate::line::address_of;
 
 /// A node has left once the others have not named it for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
@@ -64,10 +65,7 @@ impl Routes {
         let mut newcomers = Vec::new();
         for broker in &metadata.brokers {
             let Some(number) = number_of(broker.node_id) else { continue };
-            let address = match broker.host.contains(':') {
-                true => format!("[{}]:{}", broker.host, broker.port),
-                false => format!("{}:{}", broker.host, broker.port),
-            };
+            let address = address_of(&broker.host, broker.port);
             let known = self.0.entry(number).or_insert_with(|| {
                 newcomers.push(number);
                 let (address, replicas) = Default::default();

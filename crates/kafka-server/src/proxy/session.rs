@@ -16,12 +16,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Proxy;
-use super::link::{Link, Outgoing, decode_response};
-use super::requests::{Kind, readdress, with_length, without_rack};
+use super::link::{Link, Outgoing};
+use super::requests::{Kind, readdress, without_rack};
 use super::routes::{Fit, Health, Routes};
+use crate::line::decode_response;
 use crate::memory::MOST_LOGIN_BYTES;
 use crate::transfer::TRANSFER_PATIENCE;
-use crate::wire::Call;
+use crate::wire::{Call, with_length};
 use crate::{Response, Room};
 
 const MOST_GREETINGS: usize = 8;
@@ -149,11 +150,15 @@ impl Session {
             self.is_password_next = (call.key, call.version) == (ApiKey::SaslHandshake, 0);
             (Some(call), Kind::of(call, &frame).map_err(io::Error::other)?)
         };
-        if self.link.is_none() {
+        let is_first_of_group = kind == Kind::Other && !self.needs_home;
+        self.needs_home |= kind == Kind::Other;
+        // A node that stands in is asked to relay only as the link opens.
+        let stands_in =
+            self.link.as_ref().is_some_and(|link| self.stood_in_for(link.node).is_some());
+        if self.link.is_none() || (is_first_of_group && stands_in && self.can_repeat()) {
             self.connect(&self.proxy.clone().routes.borrow())?;
         }
         self.may_move &= matches!(kind, Kind::Greeting | Kind::Read | Kind::Sequenced);
-        self.needs_home |= kind == Kind::Other;
         self.has_sent_blindly |= kind == Kind::Unanswered;
         let request = Outgoing { frame, is_greeting: kind == Kind::Greeting, _rooms: rooms.into() };
         let waiting = Waiting { call, kind, request, since: Instant::now() };
@@ -164,8 +169,13 @@ impl Session {
         Ok(())
     }
 
+    /// The port's own node, if that is another than `node`.
+    fn stood_in_for(&self, node: u16) -> Option<u16> {
+        self.home.filter(|&home| home != node)
+    }
+
     fn send(&self, link: &Link, Waiting { call, request, .. }: &Waiting) -> io::Result<()> {
-        let stands_in = self.home.is_some_and(|home| home != link.node);
+        let stands_in = self.stood_in_for(link.node).is_some();
         let mut request = request.clone();
         if let Some(fetch) = call.filter(|call| stands_in && call.key == ApiKey::Fetch) {
             request.frame = without_rack(fetch, &request.frame)?;
@@ -245,7 +255,8 @@ impl Session {
         let best = routes.best(self.home, self.failures.1);
         let best = best.and_then(|(_, node)| Some((node, routes.address(node)?)));
         let best = best.ok_or_else(|| io::Error::other("no node has answered yet"))?;
-        let link = Link::open(self.proxy.clone(), best, &self.greeting);
+        let target = self.stood_in_for(best.0).filter(|_| self.needs_home);
+        let link = Link::open(self.proxy.clone(), best, &self.greeting, target);
         self.waiting.iter().try_for_each(|waiting| self.send(&link, waiting))?;
         self.link = Some(link);
         Ok(())

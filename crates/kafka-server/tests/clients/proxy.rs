@@ -3,13 +3,14 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, MetadataResponse, TopicName};
 use kafka_protocol::protocol::{Decodable, Encodable};
+use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_kafka_server::{Directions, ProxySettings, TokenSource, proxy};
 use ledgerline_local::Ports;
@@ -185,4 +186,37 @@ fn a_consumer_is_not_sent_to_its_rack_by_the_node_that_stands_in_for_that() {
     let response = FetchResponse::decode(&mut answer.split_off(4), 11).unwrap();
     let served = response.responses[0].partitions.iter().filter(|answer| answer.error_code == 0);
     assert_eq!(Vec::from_iter(served.map(|answer| answer.preferred_read_replica.0)), [-1]);
+}
+
+#[test]
+fn a_group_reaches_its_coordinator_through_another_node_if_only_the_proxy_cannot() {
+    let coordinator = Stage::start().coordinator("billing");
+    // The proxy takes a node that refuses its token for closed, while the nodes take that for up.
+    let refusals = Arc::new(AtomicUsize::new(0));
+    let stage = Stage::with(Acceptor::default(), |settings| {
+        let is_coordinator = settings.seed >> 32 == coordinator as u64;
+        let refusals = refusals.clone();
+        settings.tokens = Some(Arc::new(move |token| {
+            let is_refused = is_coordinator && token == b"probe";
+            refusals.fetch_add(is_refused.into(), Relaxed);
+            (!is_refused).then(|| Grant::of(Role::Write))
+        }));
+    });
+    let seed = stage.ledger.state.lock().cluster.nodes[(coordinator + 1) % 3].port;
+    let proxy = Proxy::start(format!("127.0.0.1:{seed}"), Some("probe"));
+    wait_until("the proxy has noticed", || refusals.load(Relaxed) > 1);
+
+    let mut error = Vec::new();
+    wait_until("a heartbeat is answered", || {
+        let attempt = || {
+            let socket = proxy.connect(1 + coordinator as u16)?;
+            exchange(&socket, b"\0\x11\0\0\0\0\0\x01\0\0\0\x05PLAIN")?;
+            exchange(&socket, b"\0\0writer")?;
+            exchange(&socket, METADATA)?;
+            exchange(&socket, b"\0\x0c\0\0\0\0\0\x01\0\0\0\x07billing\0\0\0\x01\0\x01m")
+        };
+        attempt().map(|answer| error = answer[4..].to_vec()).is_ok()
+    });
+    // UNKNOWN_MEMBER_ID, and not NOT_COORDINATOR.
+    assert_eq!(error, [0, 25]);
 }

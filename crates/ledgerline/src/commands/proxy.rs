@@ -8,7 +8,6 @@ use anyhow::{Context, ensure};
 use ledgerline_config::Config;
 use ledgerline_config::security::Role;
 use ledgerline_kafka_server::{Directions, ProxySettings, TokenSource};
-use ledgerline_security::TlsFiles;
 
 use crate::process::shutdown_of_a_service;
 
@@ -40,8 +39,6 @@ impl Proxy {
         let security = config.security;
         let listener = ledgerline_server::listen(&self.listen).await?;
         security.check_client_port("the proxy", listener.local_addr()?)?;
-        let trusted = security.http.as_ref().map(|files| TlsFiles::trusting(files.ca.clone()));
-        let connector = trusted.as_ref().map(TlsFiles::connector).transpose();
         let acceptor = security.client_acceptor()?;
         if let Some(tokens) = &security.tokens {
             tokens.least(Role::Read).context("the proxy logs in to ask for the nodes")?;
@@ -54,7 +51,7 @@ impl Proxy {
             memory_bytes: MEMORY_BYTES,
             host: self.advertise,
             acceptor,
-            connector: connector.context("in [security.http]")?.unwrap_or_default(),
+            connector: security.client_connector()?,
             token: security.tokens.map(|tokens| {
                 Arc::new(move || tokens.least(Role::Read).map_err(io::Error::other)) as TokenSource
             }),

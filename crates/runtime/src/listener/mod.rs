@@ -9,7 +9,8 @@ mod ledger;
 mod presence;
 mod view;
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -74,12 +75,18 @@ impl Listener {
         security.check_client_port("the Kafka port", socket.local_addr()?)?;
         let acceptor = security.client_acceptor()?;
         let keys = security.tokens.as_ref().map(Tokens::renewed).transpose()?;
+        // Few nodes ever relay, and the others need not be able to check a certificate.
+        let trusted = security.clone();
+        let connector = LazyLock::new(move || trusted.client_connector());
         let settings = Settings {
             tokens: keys
                 .map(|it| Arc::new(move |token: &[u8]| it.grant_of(token).cloned()) as Gatekeeper),
             memory_bytes: config.listener_memory_bytes(),
             is_alone: config.nodes.len() == 1,
             has_tls: security.http.is_some(),
+            connector: Arc::new(move || {
+                connector.as_ref().cloned().map_err(|error| io::Error::other(format!("{error:#}")))
+            }),
             ..Settings::new(rand::random())
         };
         let ledger = Arc::new(NodeLedger::new(gateway.clone()));

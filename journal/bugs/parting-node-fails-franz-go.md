@@ -9,7 +9,8 @@ with "is SASL missing?". A flood that made a node lag failed 43,074 events.
 mistake in its settings. [The proxy](proxy-closes-politely.md) had been taught this, and the node had not.
 
 **The fix.** A node that parts resets a connection that has had answers only to its greetings, and is owed no verdict. Answering
-InitProducerId with an error would have missed a request that was still on its way.
+InitProducerId with an error would have missed a request that was still on its way. A closed port resets its newcomers too: without that,
+one event of 6.9 million still failed in the flood.
 
 **Its cost.** Without tokens, a connection holds a second file descriptor until its first answer.
 

@@ -106,7 +106,10 @@ pub async fn serve(
 async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) -> io::Result<()> {
     let mut openness = port.broker.openness.subscribe();
     let patience = if port.broker.settings.is_alone { STRANGER_PATIENCE } else { OPENING_PATIENCE };
-    drop(timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await?);
+    if timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await.is_err() {
+        // For the same reason as an `Unanswered` connection.
+        return socket.set_zero_linger();
+    }
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     // A client that has logged in takes no close for a mistake in its settings.

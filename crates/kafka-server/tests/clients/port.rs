@@ -215,7 +215,7 @@ fn a_node_that_parts_resets_a_connection_whose_first_request_it_leaves_unanswere
     newcomer.write_all(&sized(b"\0\x16\0\0\0\0\0\x01\0\0\xff\xff\0\0\0\0")).unwrap();
     wait_until("it waits for its id", || stage.ledger.uncommitted() > 0);
     stage.brokers[0].set_openness(Openness::Behind);
-    for socket in [&mut newcomer, &mut greeted] {
+    for socket in [&mut newcomer, &mut greeted, &mut connect(&stage)] {
         assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
     assert_eq!(served.read(&mut [0]).unwrap(), 0);

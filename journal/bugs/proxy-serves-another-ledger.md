@@ -11,7 +11,9 @@ client there. Fifty events were acknowledged, and ran in the wrong ledger.
 
 - A probe speaks only for its own connection, and the proxy also dials a node that it takes for closed, if it has no other. So every
   connection asks for metadata after its login, and carries nothing until the ledger is the right one.
-- A restored copy has its original's cluster id. So a node now also tells the proxy which line of ledgers it is of.
+- A restored copy has its original's cluster id. So a node now also tells the proxy its ledger's own id, and that of any ledger
+  from which it has taken over. A first version gave every heir its founder's id, and an independent test of this fix showed that the
+  heir of a copy then passed for the original.
 - A proxy that starts while the other ledger listens could keep the wrong id. So a node also tells digests of its store's address and its
   nodes' addresses, which the proxy compares with its file. Either is enough at the start, since the file may be from before a resize, and
   since the proxy never needed a right address for the store. Reading the ledger's id from the store would have needed the store's

@@ -38,8 +38,10 @@ impl Whereabouts {
 /// What tells a ledger from others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Marks {
-    /// It passes to a ledger that takes over from a backup, and not to a mere copy.
-    pub line: u64,
+    /// Its own id.
+    pub ledger: u64,
+    /// That of the ledger from which it has taken over, if it is no mere copy.
+    pub replaced: Option<u64>,
     /// Where it is now.
     pub whereabouts: Whereabouts,
 }
@@ -48,18 +50,23 @@ impl Marks {
     /// Those of a ledger, whose nodes `config` lists.
     pub fn of(identity: &Identity, config: &Config) -> Marks {
         let ancestry = identity.configuration.ancestry;
-        let is_copy = ancestry.is_some_and(|past| past.has_taken_over == Some(false));
-        let line = if is_copy { identity.ledger } else { identity.founder() };
-        Marks { line, whereabouts: Whereabouts::of(config) }
+        let takeover = ancestry.filter(|past| past.has_taken_over == Some(true));
+        Marks {
+            ledger: identity.ledger,
+            replaced: takeover.map(|past| past.parent),
+            whereabouts: Whereabouts::of(config),
+        }
     }
 
     pub(crate) fn encode(self) -> Bytes {
-        let Marks { line, whereabouts: Whereabouts { store, nodes } } = self;
-        [line, store, nodes].map(u64::to_be_bytes).concat().into()
+        let Marks { ledger, replaced, whereabouts: Whereabouts { store, nodes } } = self;
+        [ledger, store, nodes].into_iter().chain(replaced).flat_map(u64::to_be_bytes).collect()
     }
 
     pub(crate) fn decode(mut bytes: &[u8]) -> Option<Marks> {
         let mut next = || bytes.try_get_u64().ok();
-        Some(Marks { line: next()?, whereabouts: Whereabouts { store: next()?, nodes: next()? } })
+        let ledger = next()?;
+        let whereabouts = Whereabouts { store: next()?, nodes: next()? };
+        Some(Marks { ledger, replaced: next(), whereabouts })
     }
 }

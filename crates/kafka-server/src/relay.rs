@@ -52,7 +52,7 @@ async fn open(broker: &Broker, target: u16, rights: &Rights) -> io::Result<Line>
     let marks = metadata.unknown_tagged_fields.get(&MARKS_TAG);
     let marks = marks.and_then(|bytes| Marks::decode(bytes));
     let is_same_ledger = metadata.cluster_id.as_deref() == Some(&*cluster.name())
-        && marks.is_none_or(|marks| marks.line == cluster.marks.line);
+        && marks.is_none_or(|marks| marks.ledger == cluster.marks.ledger);
     is_same_ledger
         .then_some(line)
         .ok_or_else(|| io::Error::other(format!("{address} serves another ledger")))

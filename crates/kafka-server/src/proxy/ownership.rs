@@ -39,7 +39,11 @@ impl Claim {
 
     fn is_same_ledger(&self, other: &Claim) -> bool {
         self.cluster_id == other.cluster_id
-            && self.marks.zip(other.marks).is_none_or(|(own, other)| own.line == other.line)
+            && self.marks.zip(other.marks).is_none_or(|(own, other)| own.ledger == other.ledger)
+    }
+
+    fn has_replaced(&self, other: &Claim) -> bool {
+        self.marks.zip(other.marks).is_some_and(|(own, other)| own.replaced == Some(other.ledger))
     }
 
     fn likeness(&self, file: &Whereabouts) -> Likeness {
@@ -59,10 +63,10 @@ pub(super) struct Ownership(Option<Claim>);
 
 impl Ownership {
     fn is_own(&self, claim: &Claim) -> bool {
-        self.0.as_ref().is_some_and(|own| own.is_same_ledger(claim))
+        self.0.as_ref().is_some_and(|own| own.is_same_ledger(claim) || claim.has_replaced(own))
     }
 
-    /// Refuses any other ledger's node.
+    /// Refuses any other ledger's node. A ledger that has taken over from the proxy's becomes the proxy's.
     pub fn check(&mut self, claim: Claim) -> io::Result<()> {
         if !self.is_own(&claim) {
             return Err(io::Error::other(format!(
@@ -102,9 +106,14 @@ mod tests {
 
     const FILE: Whereabouts = Whereabouts { store: 1, nodes: 1 };
 
-    fn marked(cluster_id: &str, line: u64, store: u64, nodes: u64) -> Claim {
-        let marks = Marks { line, whereabouts: Whereabouts { store, nodes } };
+    fn marked(cluster_id: &str, ledger: u64, store: u64, nodes: u64) -> Claim {
+        let marks = Marks { ledger, replaced: None, whereabouts: Whereabouts { store, nodes } };
         Claim { cluster_id: cluster_id.into(), marks: Marks::decode(&marks.encode()) }
+    }
+
+    fn heir_of(parent: u64) -> Claim {
+        let marks = Marks { ledger: 9, replaced: Some(parent), ..Marks::default() };
+        Claim { cluster_id: "own".into(), marks: Marks::decode(&marks.encode()) }
     }
 
     fn unmarked(cluster_id: &str) -> Claim {
@@ -132,7 +141,9 @@ mod tests {
     #[test]
     fn a_proxy_follows_its_ledger_anywhere_and_leaves_it_only_for_exactly_the_files() {
         let cases = [
-            ("a resize or a failover", marked("own", 1, 2, 2), true),
+            ("a resize", marked("own", 1, 2, 2), true),
+            ("a failover", heir_of(1), true),
+            ("a failover of a restored copy", heir_of(2), false),
             ("a rollback", unmarked("own"), true),
             ("a start-over", marked("new", 2, 1, 1), true),
             ("a restored copy", marked("own", 2, 2, 2), false),

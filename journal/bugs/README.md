@@ -122,6 +122,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Busy tables kept the checkpoint store from being mended, and a large table from its image](busy-tables-starve-repair.md)
 - [A mended checkpoint store still stopped a start](mended-store-stops-a-start.md)
 - [A checkpoint store was mended only by chance, or forgot its damage](store-is-mended-by-chance.md)
+- [A bit that flipped during a merge was saved](merge-saves-a-flipped-bit.md)
+- [A replay that no build could match named no way on](a-stopped-replay-names-no-way-on.md)
 - [One bad block in a spill file dropped rows from a checkpoint](damaged-spill.md)
 - [An edited `placed_by` hid the rows of rare keys](edited-placement-hides-rows.md)
 - [An embedded order log that had lost its end started in silence](embedded-log-loses-its-end.md)
@@ -488,6 +490,13 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A file that `check` accepted overflowed a node's stack](defaults-overflow-the-stack.md)
 - [After a column was added, two kinds of export did not load](added-columns-break-exports.md)
 - [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
+- [SQL that appended in a loop took a node far over its memory](sql-appends-take-squared-memory.md)
+- [A timer that was set during a `deploy` was rejected when it fired](deploy-loses-a-late-timer.md)
+- [Copying tables to a changed file turned empty text into NULL](copy-turns-empty-text-into-null.md)
+- [A NULL was published as 0 in Protobuf](null-is-published-as-zero.md)
+- [An event that had run became a dead letter](own-reason-makes-a-dead-letter.md)
+- [A SQL reason put events' values into the metrics](sql-reason-labels-a-metric.md)
+- [A SQL timer's name of 1,019 bytes was `too_large`](sql-timer-name-lacks-a-byte.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, poll_fn};
+use futures::future::{BoxFuture, poll_fn, ready};
 use futures::{FutureExt, StreamExt};
 use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_security::Acceptor;
@@ -30,6 +30,7 @@ use crate::memory::LEAST_ALLOWANCE_BYTES;
 use crate::newcomers::{
     Crowd, IDLE_PATIENCE, IDLE_WHEN_CROWDED, STRANGER_PATIENCE, accept, seats_for_strangers,
 };
+use crate::relay::relay;
 use crate::transfer::{
     BUFFER_BYTES, LOOK_EVERY, Outbox, PARTING_PATIENCE, TRANSFER_PATIENCE, Unanswered, frames_from,
     read_frame,
@@ -105,7 +106,10 @@ pub async fn serve(
 async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) -> io::Result<()> {
     let mut openness = port.broker.openness.subscribe();
     let patience = if port.broker.settings.is_alone { STRANGER_PATIENCE } else { OPENING_PATIENCE };
-    drop(timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await?);
+    if timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await.is_err() {
+        // For the same reason as an `Unanswered` connection.
+        return socket.set_zero_linger();
+    }
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     // A client that has logged in takes no close for a mistake in its settings.
@@ -191,6 +195,11 @@ async fn converse(
     let mut changed = pin!(change_from(Openness::Open));
     loop {
         let is_idle = connection.is_idle() && outbox.is_empty();
+        if is_idle && let Some((target, rights)) = connection.relay_target().zip(connection.grant())
+        {
+            let requests = requests.take_while(|_| ready(port.pauses.count() == earlier_pauses));
+            return Box::pin(relay(&port.broker, (target, rights), requests, outbox)).await;
+        }
         tokio::select! {
             biased;
             openness = &mut changed => match openness {

@@ -21,6 +21,10 @@ the marks, but the disaster that calls for a failover is the likeliest to void t
 A wrong guess was that a fence may go on without the note, since nothing is lost. But a follower that died just after the end then turned a
 planned move into a failover. So the follower copies a note at every end, also one with missing results, and the fence can demand it.
 
+An independent test of this change found that the note of a complete end outlived Kafka. If the brokers lost their disks before consumers had
+finished, a repeat of the end with `--accept-missing-results` changed nothing, and 100 of 100 results never came. That flag now takes the note back.
+A backup that has copied the note keeps it, so in that case start over from the store.
+
 ## The loss of a follower's last second
 
 `backup verify` still cannot report the loss of the last chunks of a follower that was killed. Take one run in which the follower is killed before

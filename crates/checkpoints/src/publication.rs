@@ -58,6 +58,11 @@ impl CheckpointStore {
         self.files().note_publication(epoch, &Publication::All).await
     }
 
+    /// Takes [`Self::mark_all_published`] back, as Kafka may have lost records since.
+    pub async fn doubt_all_published(&self) -> Result<()> {
+        self.objects.delete(vec![ALL_PUBLISHED.into()]).await
+    }
+
     /// The checkpoint that was given to [`Self::mark_all_published`], if any.
     pub async fn all_published(&self) -> Result<Option<Epoch>> {
         self.objects.find(ALL_PUBLISHED).await

@@ -211,6 +211,7 @@ pub async fn end_ledger(
     }
     let end = checkpoint_store.newest_manifest().await?.epoch();
     if accepts_missing_results {
+        checkpoint_store.doubt_all_published().await?;
         Results::newest(application, config, &checkpoint_store).await?.note_published().await?;
     } else if config.kafka.is_some() {
         checkpoint_store.mark_all_published(end).await?;

@@ -81,10 +81,12 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
                     first_difference(&old.source.text, &given.source.text),
                     path.display()
                 ),
-                None if sql_of_origin(matches).await.as_ref().is_some_and(is_given) => {
-                    run(compile_stored(&given)?).await
-                }
-                None => run(compile_anew()).await,
+                None => match sql_of_origin(matches).await.filter(is_given) {
+                    // A store's tables are read by the version that wrote them.
+                    Some(old) if old.source.lineage.is_some() => run(compile_stored(&old)?).await,
+                    Some(_) => run(compile_stored(&given)?).await,
+                    None => run(compile_anew()).await,
+                },
             },
             Some(Some(stored)) if is_given(&stored) => run(compile_stored(&stored)?).await,
             Some(stored) => {

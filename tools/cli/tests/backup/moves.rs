@@ -205,4 +205,8 @@ fn a_planned_move_waits_until_the_backup_knows_what_was_published_and_repeats_no
     eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
     let (said, first) = first_result_of_successor(&site, "new", "--from-backup backup");
     assert!(first == "t-3" && !said.contains(REPEATS), "{first}: {said}");
+
+    // An operator who repeats the end with the flag no longer vouches for Kafka.
+    site.succeeds(&format!("{END} {FLAG}"));
+    assert!(!site.path("old/checkpoints/all-published.json").exists());
 }

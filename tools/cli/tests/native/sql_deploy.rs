@@ -169,6 +169,7 @@ fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
         "--dir restored --from-backup backup --accept-missing-events",
         &format!("--dir loaded --from export {only}"),
         &format!("--dir copied --from-store {CONFIG} {only}"),
+        &format!("third.sql --dir named-copy --from-store {CONFIG} {only}"),
     ] {
         let (_process, shop) = serve(&site, 1, words);
         remembers(&shop, &versions);

@@ -82,7 +82,9 @@ pub async fn run_on_application<Run: Future<Output = Result<()>>>(
                     path.display()
                 ),
                 None => match sql_of_origin(matches).await.filter(is_given) {
-                    Some(origin) => run(compile_stored(&origin)?).await,
+                    // A store's tables are read by the version that wrote them.
+                    Some(old) if old.source.lineage.is_some() => run(compile_stored(&old)?).await,
+                    Some(_) => run(compile_stored(&given)?).await,
                     None => run(compile_anew()).await,
                 },
             },

@@ -33,3 +33,12 @@ new configuration. Its marker shows the interruption.
 
 A digest of the last marker was the first idea. But markers hold only counts, so two pasts with alike traffic have the same ones. A change has its row and its epoch's
 time, so the sink keeps the newest change's digest too. A snapshot takes the records just before its offsets.
+
+## Whether others have changed the copy
+
+| option | against |
+| --- | --- |
+| A trigger on the ledger's columns | The owner could no longer drop or alter those columns, and each writer would need rights on the progress. |
+| Keep a checksum of the rows | Each commit would read its rows before and after writing them. Only this would notice an `UPDATE`. |
+| Count rows, and reload | An owner who prunes the copy on purpose would get a reload after each pruning. |
+| **Count rows, and stop `current_to`** | It notices no `UPDATE`, and no delete that an insert makes up for. |

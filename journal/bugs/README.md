@@ -416,6 +416,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Queries that overlap kept the sink from adding a column](overlapping-queries-starve-the-reload.md)
 - [A backlog of wide rows filled the sink's memory](wide-backlog-fills-the-sink.md)
 - [A reader of a feed in Kafka took a node past its memory](page-expands-a-whole-fetch.md)
+- [The sink overlooked rows that another session deleted](sink-overlooks-deleted-rows.md)
 - [An inherited key deleted rows of the sink's copy](sink-overlooks-some-keys.md)
 - [A table that returned to the feed overwrote a user's column](sink-forgets-a-departed-table.md)
 - [A backlog on a slow link froze the sink](slow-link-freezes-the-sink.md)

@@ -99,6 +99,8 @@ pub(super) struct LastChange {
     /// The row as it is now, or else as it was last.
     pub row: Box<RawValue>,
     pub is_deleted: bool,
+    /// Whether there was no such row before those epochs.
+    pub is_new: bool,
 }
 
 /// What a partition has at one offset.
@@ -210,7 +212,7 @@ impl Feed {
         (count, room): (u64, &Room),
     ) -> Result<Vec<LastChange>> {
         let topic = topic_of(table);
-        let mut last = HashMap::new();
+        let mut last = HashMap::<String, LastChange>::new();
         let (count_before, was_fresh) = (cursor.count, cursor.is_fresh);
         let lack =
             || format!("partition {partition} of {topic} lacks changes up to epoch {through}");
@@ -235,7 +237,8 @@ impl Feed {
                 let row = value.after.or(value.before).context("a change has no row")?.to_owned();
                 let key = payload(key, &topic)?;
                 let bytes = key.len() + row.get().len();
-                let change = LastChange { row, is_deleted: value.after.is_none() };
+                let is_new = last.get(key).map_or(value.before.is_none(), |earlier| earlier.is_new);
+                let change = LastChange { row, is_deleted: value.after.is_none(), is_new };
                 let replaced = last.insert(key.to_owned(), change);
                 let freed = replaced.map_or(0, |old| key.len() + old.row.get().len());
                 room.take(bytes.saturating_sub(freed))?;

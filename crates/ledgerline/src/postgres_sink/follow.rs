@@ -11,10 +11,11 @@ use ledgerline_checkpoints::CheckpointStore;
 use parking_lot::Mutex;
 use tokio_postgres::Client;
 
+use super::audit::Verdict;
 use super::changes::{Rows, apply};
 use super::currency::{Sample, Samples, keep_sampling};
 use super::failures::{MustLoad, Passing};
-use super::feed::{Feed, Marker};
+use super::feed::{Feed, LastChange, Marker};
 use super::refusals::check_keys;
 use super::room::{Room, TooWide};
 use super::session::{NEVER_IDLE, keeping_alive};
@@ -31,9 +32,11 @@ impl PostgresSink {
         progress: &mut Progress,
     ) -> Result<Infallible> {
         let arrivals = Mutex::default();
+        let verdict = Mutex::default();
         tokio::select! {
             failed = keep_sampling(feed, progress.configuration, &arrivals) => failed,
-            failed = self.follow_markers(client, feed, &arrivals, progress) => failed,
+            never = self.keep_auditing(&verdict) => match never {},
+            failed = self.follow_markers(client, feed, (&arrivals, &verdict), progress) => failed,
         }
     }
 
@@ -41,7 +44,7 @@ impl PostgresSink {
         &self,
         client: &mut Client,
         feed: &Feed,
-        arrivals: &Mutex<Samples>,
+        (arrivals, verdict): (&Mutex<Samples>, &Mutex<Option<Verdict>>),
         progress: &mut Progress,
     ) -> Result<Infallible> {
         let mut last: Option<&Arc<Application>> = None;
@@ -75,10 +78,18 @@ impl PostgresSink {
                 keeping_alive(client, past.check(feed, progress)).await?;
                 writes.extend(tables.into_iter().zip(changes));
             }
+            if let Some(Verdict(difference)) = verdict.lock().take() {
+                if let Some(new) = difference.as_ref().filter(|_| difference != next.difference) {
+                    tracing::warn!("the copy is not current: {new}");
+                }
+                next.difference = difference;
+            }
             if let Some(Sample { at_ms, configuration, .. }) =
                 samples.newest_reached(next.epoch, &mut next.markers.count)
             {
-                next.current_to_ms = at_ms;
+                if next.difference.is_none() {
+                    next.current_to_ms = at_ms;
+                }
                 next.configuration = Some(configuration);
             }
             self.write(client, writes, &next).await?;
@@ -160,7 +171,15 @@ async fn read_changes(
             feed.last_changes((&fed.data_collection, index), cursor, epochs, (count, room))
         }))
     });
-    let tables = try_join_all(reads).await?.into_iter();
+    let tables = try_join_all(reads).await?;
     progress.epoch = marker.epoch;
-    Ok(tables.map(|partitions| Rows::of_changes(partitions.into_iter().flatten())).collect())
+    for (copied, partitions) in progress.tables.iter_mut().zip(&tables) {
+        let growth = |change: &LastChange| i64::from(change.is_new) - i64::from(change.is_deleted);
+        let added: i64 = partitions.iter().flatten().map(growth).sum();
+        copied.rows = copied.rows.map(|rows| rows + added);
+    }
+    Ok(tables
+        .into_iter()
+        .map(|partitions| Rows::of_changes(partitions.into_iter().flatten()))
+        .collect())
 }

@@ -80,12 +80,18 @@ impl PostgresSink {
             refills.insert(table.id(), refill.await.with_context(context)?);
             let (name, columns, partitions) = (name.into(), table.columns().len(), cursors(fed));
             let interruptions = fed.interruptions + begun;
-            tables.push(Copied { name, columns, interruptions, partitions });
+            tables.push(Copied { name, columns, interruptions, partitions, rows: None });
         }
         let mut markers = cursors(markers)[0];
         keeping_alive(transaction.client(), find_witnesses(feed, &mut markers, &mut tables))
             .await?;
-        write_rows(&transaction, &mut refills, (store, &manifest, plan), version).await?;
+        let counts =
+            write_rows(&transaction, &mut refills, (store, &manifest, plan), version).await?;
+        for (copied, table) in tables.iter_mut().zip(&fed) {
+            let count = counts.get(&table.id()).copied().unwrap_or(0);
+            // A snapshot lacks a row whose expiry the feed may have yet to tell of.
+            copied.rows = table.lifetime().is_none().then_some(count);
+        }
         Refill::finish_all(&mut transaction, refills.into_values()).await?;
         let mut departed = widths.clone();
         departed.retain(|name, _| tables.iter().all(|table| table.name != *name));
@@ -100,6 +106,7 @@ impl PostgresSink {
             current_to_ms,
             configuration: Some(manifest.configuration),
             must_load: false,
+            difference: None,
         };
         self.commit(transaction, &progress).await.map(|()| progress)
     }
@@ -175,16 +182,17 @@ fn cursors(
     cursors.collect()
 }
 
-/// Gives each table all of its rows in a checkpoint.
+/// Gives each table all of its rows in a checkpoint, and counts them.
 async fn write_rows(
     transaction: &Transaction<'_>,
     refills: &mut BTreeMap<TableId, Refill<'_>>,
     (store, manifest, plan): (&CheckpointStore, &Manifest, Plan),
     version: &Arc<Application>,
-) -> Result<()> {
+) -> Result<BTreeMap<TableId, i64>> {
     let (store, version, time) = (store.clone(), version.clone(), manifest.checkpoint.time());
     let (sender, mut arrays) = mpsc::channel(2);
     let reading = tokio::task::spawn_blocking(move || {
+        let mut counts = BTreeMap::new();
         for piece in &plan.pieces {
             let (table, mut stored) =
                 (&version.tables()[usize::from(piece.table.0)], store.read(piece));
@@ -200,18 +208,21 @@ async fn write_rows(
                 Ok(None)
             };
             let rows = std::iter::from_fn(|| next().map_err(|error| outcome = Err(error)).ok()?);
-            let mut rows = rows.fuse().peekable();
+            let count: &mut i64 = counts.entry(piece.table).or_default();
+            let mut rows = rows.fuse().inspect(|_| *count += 1).peekable();
             while rows.peek().is_some() {
                 sender.blocking_send((piece.table, array_of(&mut rows, STATEMENT_BYTES)))?;
             }
             outcome?;
         }
-        anyhow::Ok(plan)
+        anyhow::Ok((plan, counts))
     });
     while let Some((table, array)) =
         keeping_alive(transaction.client(), arrays.recv().map(Ok)).await?
     {
         refills.get_mut(&table).context("a table has no feed")?.write(transaction, array).await?;
     }
-    keeping_alive(transaction.client(), reading.await??.finish().map(Ok)).await
+    let (plan, counts) = reading.await??;
+    keeping_alive(transaction.client(), plan.finish().map(Ok)).await?;
+    Ok(counts)
 }

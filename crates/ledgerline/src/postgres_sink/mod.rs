@@ -4,6 +4,7 @@
 //! stores its [`Progress`] with the rows. So every commit shows a state that the ledger had, and a
 //! sink that is killed neither skips nor repeats a change.
 
+mod audit;
 mod changes;
 mod currency;
 mod failures;
@@ -77,6 +78,9 @@ struct Progress {
     /// Whether a foreign key's action may have changed the copy.
     #[serde(default)]
     must_load: bool,
+    /// What the last audit found wrong. The copy is not current meanwhile.
+    #[serde(default)]
+    difference: Option<String>,
 }
 
 impl Progress {
@@ -96,6 +100,9 @@ struct Copied {
     columns: usize,
     interruptions: u32,
     partitions: Vec<Cursor>,
+    /// How many rows the ledger has. Unknown if they expire, or if an earlier release has written the copy.
+    #[serde(default)]
+    rows: Option<i64>,
 }
 
 impl PostgresSink {
@@ -117,6 +124,7 @@ impl PostgresSink {
         let connected = session::connect(&self.database, self.ca.as_deref()).await;
         let mut client = connected.context("cannot connect to PostgreSQL")?;
         *has_connected = true;
+        session::become_replica(&client).await?;
         let stored = self.take_over(&mut client).await?;
         stored.iter().for_each(|progress| self.reporter.note(progress));
         let ledger = (&store, identity.ledger);

@@ -34,7 +34,7 @@ impl Reporter {
         let mut report = self.0.lock();
         report.epoch = progress.epoch;
         report.current_to_ms = progress.current_to_ms;
-        report.problem = None;
+        report.problem.clone_from(&progress.difference);
     }
 
     pub(super) async fn keep_reporting(

@@ -45,7 +45,6 @@ const LIST_HOLDERS: &str =
         AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
         AND relation IN (SELECT to_regclass(name) FROM unnest($1::text[]) AS name)";
 
-/// The session writes as a replica if its user may. Foreign keys and ordinary triggers then do nothing in it.
 pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Client> {
     let mut database = database.clone();
     database.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY);
@@ -67,15 +66,21 @@ pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Clie
             client
         };
         client.batch_execute(SERVER_SETTINGS).await?;
-        match client.batch_execute("SET session_replication_role = replica").await {
-            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
-                tracing::info!("foreign keys and triggers act in the sink's commits: {error}");
-            }
-            outcome => outcome?,
-        }
-        Ok(client)
+        anyhow::Ok(client)
     };
     timeout(patience, open).await.context(SILENT)?
+}
+
+/// Has the session write as a replica if its user may. Foreign keys and ordinary triggers then do nothing in it.
+pub(super) async fn become_replica(client: &Client) -> Result<()> {
+    let setting = client.batch_execute("SET session_replication_role = replica");
+    match timeout(PATIENCE, setting).await.context(SILENT)? {
+        Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+            tracing::info!("foreign keys and triggers act in the sink's commits: {error}");
+            Ok(())
+        }
+        outcome => Ok(outcome?),
+    }
 }
 
 const SILENT: &str = "PostgreSQL does not answer";

@@ -89,9 +89,8 @@ impl<'a> Statements<'a> {
         self.interference.as_deref()
     }
 
-    /// The table with its partitions, but without the user's tables that inherit from it.
     pub fn own_rows(&self) -> String {
-        format!("{}{}", if self.is_partitioned { "" } else { "ONLY " }, self.name)
+        own_rows(&self.name, self.is_partitioned)
     }
 
     /// A new name for a table that lasts for part of a transaction.
@@ -240,6 +239,11 @@ impl<'a> Statements<'a> {
         let is_added = self.added.iter().any(|added| added.name == column.name);
         if is_added { hidden_name(column) } else { name_in_copy(column) }
     }
+}
+
+/// A table with its partitions, but without the user's tables that inherit from it.
+pub(super) fn own_rows(table: &str, is_partitioned: bool) -> String {
+    format!("{}{table}", if is_partitioned { "" } else { "ONLY " })
 }
 
 fn name_in_copy(column: &Column) -> String {

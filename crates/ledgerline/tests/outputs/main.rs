@@ -147,6 +147,16 @@ const WAVES: [&[Test]; 5] = [
             None,
             sink::reload_under_queries_that_overlap,
         ),
+        (
+            "the_sink_tells_of_rows_that_another_session_deleted",
+            None,
+            true_copy::tell_of_rows_that_another_session_deleted,
+        ),
+        (
+            "the_sink_overlooks_another_sessions_update",
+            None,
+            true_copy::overlook_another_sessions_update,
+        ),
         ("the_sink_takes_tls_from_the_environment", None, sink::take_tls_from_the_environment),
     ],
 ];
@@ -440,6 +450,9 @@ fn check_copy(site: &Site) {
         site.sql("SELECT DISTINCT wide + 1, fee * 2, extract(epoch FROM at), uuid, bytes, accounts FROM bank.memos").unwrap(),
         format!(r#"{}|-2.50|0.000001|00000000-0000-0000-0000-000000000007|\x00ff|[{{"balance": 1}}]"#, i128::MIN + 1)
     );
+    let counted = r#"SELECT fed->>'rows' FROM bank."ledgerline.progress",
+        json_array_elements(state::json->'tables') AS fed WHERE fed->>'name' = 'memos'"#;
+    assert_eq!(site.sql(counted).unwrap(), memos.len().to_string());
     let ancient = "SELECT DISTINCT extract(epoch FROM ancient)::bigint FROM bank.memos";
     assert_eq!(site.sql(ancient).unwrap(), "-62162121600");
 }

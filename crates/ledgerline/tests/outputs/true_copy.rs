@@ -244,3 +244,40 @@ pub fn fall_behind_while_kafka_refuses_markers(site: &Site) {
     await_current_copy(site, &changed_at, "101");
     site.control_postgres("stop");
 }
+
+pub fn tell_of_rows_that_another_session_deleted(site: &Site) {
+    site.start(TWO_FEEDS);
+    site.start_postgres();
+    (1..=3).for_each(|id| edit(site, id.into(), id, Some(id)));
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    drop(sink);
+    // In one commit, a row comes and goes, one goes and comes, and one goes.
+    let edits = [(4, Some(4)), (4, None), (1, None), (1, Some(5)), (2, None), (6, Some(6))];
+    (10..).zip(edits).for_each(|(event, (id, code))| edit(site, event, id, code));
+    let sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+
+    drop(sink);
+    site.sql("DELETE FROM bank.first WHERE id = 3").unwrap();
+    let _sink = site.spawn(&site.sink());
+    let is_noted = format!("SELECT state LIKE '%1 rows fewer%' FROM {PROGRESS}");
+    eventually("the sink notices", || site.sql(&is_noted).ok().filter(|answer| answer == "t"));
+    let changed_at = check_that_the_copy_stays_behind(site, 20);
+    // The ledger writes the row again, which mends the copy.
+    edit(site, 21, 3, Some(7));
+    await_current_copy(site, &changed_at, "111");
+    assert_eq!(rows(site), "1=5 3=7 6=6");
+    site.control_postgres("stop");
+}
+
+/// An open bug, so this test expects the wrong row.
+pub fn overlook_another_sessions_update(site: &Site) {
+    site.start(FEED);
+    site.start_postgres();
+    let _sink = site.spawn(&site.sink());
+    await_equal_copy(site);
+    let changed_at = site.sql("WITH wrong AS (UPDATE bank.accounts SET balance = 5) SELECT now()");
+    await_current_copy(site, &changed_at.unwrap(), "5");
+    site.control_postgres("stop");
+}

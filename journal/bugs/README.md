@@ -122,6 +122,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Busy tables kept the checkpoint store from being mended, and a large table from its image](busy-tables-starve-repair.md)
 - [A mended checkpoint store still stopped a start](mended-store-stops-a-start.md)
 - [A checkpoint store was mended only by chance, or forgot its damage](store-is-mended-by-chance.md)
+- [A bit that flipped during a merge was saved](merge-saves-a-flipped-bit.md)
+- [A replay that no build could match named no way on](a-stopped-replay-names-no-way-on.md)
 - [One bad block in a spill file dropped rows from a checkpoint](damaged-spill.md)
 - [An edited `placed_by` hid the rows of rare keys](edited-placement-hides-rows.md)
 - [An embedded order log that had lost its end started in silence](embedded-log-loses-its-end.md)
@@ -158,6 +160,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
 - [After a minute without nodes, franz-go failed every event behind the proxy](proxy-closes-politely.md)
+- [No new consumer group formed while others were deleted](deleting-groups-keeps-new-ones-out.md)
+- [A node that sent its clients away failed new franz-go producers for good](parting-node-fails-franz-go.md)
+- [A node that had missed a deploy answered 404 for a row that existed](stale-node-denies-new-names.md)
+- [A producer with librdkafka's default settings could pay twice](default-librdkafka-pays-twice.md)
+- [A short pause made librdkafka resend batches, and both copies ran](a-short-pause-makes-librdkafka-resend.md)
 - [A proxy that missed the replacement of all nodes never found the new ones](proxy-reads-its-file-once.md)
 - [Behind the proxy, a consumer with a rack got nothing after its node's pause](proxy-starves-rack-consumers.md)
 - [An orderly stop of the proxy ran events twice](proxy-stops-at-once.md)
@@ -196,6 +203,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
 - [A flood's window grew while the flood was shut out](a-flood-that-is-shut-out-widens-its-window.md)
 - [On one node, a look-up missed the writes of the epoch before](a-look-up-missed-the-epoch-before.md)
+- [An ordinary backlog took the hub to twice its memory](a-backlog-fills-the-hubs-memory.md)
+- [Look-ups of small rows took the hub to three times its memory](small-look-ups-fill-the-hubs-memory.md)
+- [The largest batches of all lanes ended both replicas of the hub, at every start](all-lanes-overrun-the-hub.md)
+- [Eight large events ended both replicas of their rows' owner](all-lanes-overrun-an-owner.md)
+- [A burst of events with many keys took a node past its memory](a-burst-of-keys-overruns-its-owner.md)
+- [One event with a chain of look-ups read a whole table into memory](a-chain-of-look-ups-reads-the-table.md)
 
 ## In the tests and checkers
 
@@ -487,6 +500,13 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A file that `check` accepted overflowed a node's stack](defaults-overflow-the-stack.md)
 - [After a column was added, two kinds of export did not load](added-columns-break-exports.md)
 - [Early times in Spark's legacy calendar loaded as other days](spark-legacy-times.md)
+- [SQL that appended in a loop took a node far over its memory](sql-appends-take-squared-memory.md)
+- [A timer that was set during a `deploy` was rejected when it fired](deploy-loses-a-late-timer.md)
+- [Copying tables to a changed file turned empty text into NULL](copy-turns-empty-text-into-null.md)
+- [A NULL was published as 0 in Protobuf](null-is-published-as-zero.md)
+- [An event that had run became a dead letter](own-reason-makes-a-dead-letter.md)
+- [A SQL reason put events' values into the metrics](sql-reason-labels-a-metric.md)
+- [A SQL timer's name of 1,019 bytes was `too_large`](sql-timer-name-lacks-a-byte.md)
 - [A changed default refused a retry, and passed another payment for one](sql-changed-default.md)
 - [A librdkafka consumer stopped for good when a whole shard failed](librdkafka-deadlocks-when-a-shard-fails.md)
 - [After accepted changes, a checkpoint's counts of records fell short of Kafka's](sink-stays-behind-after-accepted-changes.md)
@@ -502,3 +522,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One busy partition left a gap in a backup](busy-lane-leaves-a-gap.md)
 - [A restore ran other SQL than the file that it named](restore-runs-another-sql-file.md)
 - [A paused follower's halt could stop the ledger that took over](paused-follower-halts-the-heir.md)
+- [A region that returned after a failover answered beside its heir](returning-region-answers.md)
+- [A reader with another history's offset skipped records](foreign-offsets-skip-records.md)
+- [Timers fired early after a reboot or a restore with a fast clock](timers-fire-early-after-a-reboot.md)
+- [A renamed stream ran its whole source again](renamed-stream-runs-its-source-again.md)
+- [A shorter lease counted while a node still held the longer one](shorter-lease-counts-too-early.md)
+- [Moving the lease to another backup stalled the ledger](moving-the-lease-stalls.md)
+- [A follower deleted another backup's files in a further location](follower-deletes-in-a-further-location.md)
+- [A repeated `init` ignored another `--start`](repeated-init-ignores-start.md)
+- [A copy trimmed its original's sources](copy-trims-the-originals-sources.md)

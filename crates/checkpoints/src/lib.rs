@@ -167,7 +167,7 @@ pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 pub use self::haste::Haste;
-pub use self::indexes::{IndexBase, Indexer, Indexing};
+pub use self::indexes::{IndexBase, Indexer, Indexing, TimerTrial};
 use self::layer::LayerName;
 pub use self::layer::LayerWriter;
 pub use self::lineage::{Lineage, Stamp};
@@ -246,6 +246,7 @@ pub struct CheckpointStore {
     lenders: Arc<Lenders>,
     ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
+    timer_trial: Option<Arc<TimerTrial>>,
     /// The layers that plans [leave out](Self::avoiding).
     avoided: Vec<LayerName>,
     /// For uploading parts, and for merging.
@@ -285,6 +286,7 @@ impl CheckpointStore {
             lenders: Arc::default(),
             ages: Arc::default(),
             indexer: None,
+            timer_trial: None,
             avoided: Vec::new(),
             threads: 1,
         }

@@ -47,6 +47,11 @@ pub struct Connection {
     /// Whether it has so much of the room for produce requests that the rest is left to others.
     has_had_its_share: bool,
     is_closing: bool,
+    /// How many responses come before the first to a request that is no greeting, once there is such a request.
+    greetings_unanswered: Option<usize>,
+    has_served: bool,
+    /// Whether it has asked what only a consumer or an idempotent producer asks.
+    is_safe_to_move: bool,
     software: Software,
 }
 
@@ -65,6 +70,8 @@ pub(crate) struct Asker {
     /// This machine's address, as the client reached it.
     pub reached: IpAddr,
     pub software: Software,
+    /// Whether it may be a producer without idempotence, whose batches go over other connections.
+    pub may_lack_idempotence: bool,
 }
 
 impl Connection {
@@ -81,6 +88,9 @@ impl Connection {
             unanswered_bytes: 0,
             has_had_its_share: false,
             is_closing: false,
+            greetings_unanswered: None,
+            has_served: false,
+            is_safe_to_move: false,
             software: Software::Other,
             broker,
         }
@@ -118,6 +128,11 @@ impl Connection {
     /// Whether the client has yet to hear what became of a batch.
     pub fn owes_verdicts(&self) -> bool {
         self.unanswered.iter().any(|(pending, _)| matches!(pending, Pending::Produce(_)))
+    }
+
+    /// Whether the client has had a response to anything but its greetings.
+    pub(crate) fn has_served(&self) -> bool {
+        self.has_served
     }
 
     /// Whether the client has sent a batch without a sequence.
@@ -179,6 +194,8 @@ impl Connection {
             drop(room);
             self.has_had_its_share &= self.is_crowding();
         }
+        self.has_served |= self.greetings_unanswered == Some(0);
+        self.greetings_unanswered = self.greetings_unanswered.map(|count| count.saturating_sub(1));
         self.is_closing |= response.is_err();
         Poll::Ready(response)
     }
@@ -231,6 +248,18 @@ impl Connection {
 
     fn dispatch(&mut self, call: Call, mut body: Body) -> Result<Pending, Close> {
         let grant = self.grant().ok_or(Close::Unauthenticated)?.clone();
+        self.greetings_unanswered.get_or_insert(self.unanswered.len());
+        self.is_safe_to_move |= matches!(
+            call.key,
+            ApiKey::InitProducerId
+                | ApiKey::Fetch
+                | ApiKey::FindCoordinator
+                | ApiKey::JoinGroup
+                | ApiKey::Heartbeat
+                | ApiKey::OffsetCommit
+                | ApiKey::OffsetFetch
+        );
+        let is_safe_to_move = self.is_safe_to_move || self.flows.has_given_sequence();
         let asker = Asker {
             broker: self.broker.clone(),
             grant,
@@ -238,6 +267,7 @@ impl Connection {
             version: call.version,
             reached: self.reached,
             software: self.software,
+            may_lack_idempotence: !is_safe_to_move || self.lacks_idempotence(),
         };
         macro_rules! soon {
             ($handler:path) => {

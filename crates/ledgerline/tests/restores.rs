@@ -123,8 +123,12 @@ async fn back_up(
 ) -> Vec<Epoch> {
     let (location, mut epochs) = (backup_in(site), Vec::new());
     let route = async |moment| Backup::open(&location).await.ok()?.route_to(moment).await.ok();
-    let settings =
-        Settings { keep: Keep::Unchanged, archive_for: Duration::ZERO, archive_bytes: 0 };
+    let settings = Settings {
+        keep: Keep::Unchanged,
+        archive_for: Duration::ZERO,
+        archive_bytes: 0,
+        has_chosen_on_lease: true,
+    };
     let until_done = async {
         eventually(async || route(Moment::Latest).await).await;
         epochs = work().await;
@@ -183,6 +187,7 @@ async fn a_restore_that_would_change_an_answer_restores_nothing() {
     let refusal = refusal.unwrap_err();
     assert!(refusal.contains(&format!("epoch {epoch} gives other results")), "{refusal}");
     assert!(refusal.contains("were run by build ") && !site.join("new").exists(), "{refusal}");
+    assert!(refusal.contains("`--epoch` then restores any moment before it"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

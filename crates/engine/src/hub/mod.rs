@@ -14,6 +14,7 @@
 //! [`lane`], [`owner`] and [`host`] are the three roles as the engine's thread plays them. They handle
 //! only names and buffers. All work on keys, rows and events is done in jobs.
 
+mod by_cell;
 mod calls;
 mod cells;
 mod chunk;
@@ -42,6 +43,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::{Epoch, LaneId, Step};
+use ledgerline_release::Format;
 
 use self::facts::Facts;
 use self::host::Host;
@@ -71,6 +73,8 @@ pub(crate) struct Roles {
 
 struct Duties {
     keys: Option<Awaited>,
+    /// As [`Facts::format`].
+    format: Format,
     facts: Option<Facts>,
     batches: BTreeMap<LaneId, Passage>,
 }
@@ -144,7 +148,10 @@ impl Roles {
         let this = shard.context.shard().0;
         let keys = shard.context.layout().all_lanes().map(|it| name(epoch, Step::Keys, it.0, this));
         let keys = Some(self.mail.expect(keys, shard));
-        self.epochs.insert(epoch, Duties { keys, facts: None, batches: BTreeMap::new() });
+        self.epochs.insert(
+            epoch,
+            Duties { keys, format: Format::default(), facts: None, batches: BTreeMap::new() },
+        );
     }
 
     /// The newest open or done epoch that is sure to run in this configuration. The facts of all before
@@ -163,6 +170,9 @@ impl Roles {
     /// Has one of this sequencer's batches declared.
     pub fn declare(&mut self, batch: Batch, shard: &mut Shard) {
         let duties = self.epochs.get_mut(&batch.header.epoch).expect("its epoch is open");
+        if batch.header.lane == LaneId(0) {
+            duties.format = batch.header.format;
+        }
         duties.batches.insert(batch.header.lane, Passage::begin(batch, shard));
     }
 
@@ -227,23 +237,25 @@ impl Roles {
     /// Takes every lane's keys for the next epoch, if they are here.
     fn learn_facts(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
-        let Some(lanes) = self.mail.collect(&mut duties.keys, shard)? else { return Ok(()) };
+        let Some(lanes) = self.mail.collect_in_place(&mut duties.keys, shard)? else {
+            return Ok(());
+        };
         let lent_epochs = shard.context.layout().lent_epochs;
         let window_start = epoch.minus(lent_epochs.into());
         // A checkpoint empties the window, so a replica that starts from it lacks no mark.
         let lent_after = window_start.max(self.checkpoint);
-        let mut facts = Facts { epoch, lent_after, ..Facts::default() };
+        let mut facts = Facts { epoch, lent_after, format: duties.format, ..Facts::default() };
         let (mut keys, mut scans, mut busy_lanes) = (Vec::new(), Vec::new(), Vec::new());
         for (lane, pieces) in (0..).map(LaneId).zip(&lanes) {
             let (first, rest) = pieces.split_first().ok_or(MISSHAPEN)?;
-            let (transactions, its_scans) = facts.add(first)?;
-            keys.push(rest);
+            let (transactions, its_scans) = first.read(|first| facts.add(first))?;
+            keys.push(rest.to_vec());
             scans.extend(its_scans.into_iter().map(|scan| (lane, scan)));
             busy_lanes.extend((transactions > 0).then_some(lane));
         }
         let has_scans = !scans.is_empty();
         (duties.facts, self.known) = (Some(facts), epoch);
-        self.owner.handle_keys(facts, (&keys, scans), shard)?;
+        self.owner.handle_keys(facts, (keys, scans), shard)?;
         if facts.boundary.is_checkpoint() && !planted!("marks-outlast-a-checkpoint") {
             self.checkpoint = epoch;
         }

@@ -112,6 +112,7 @@ impl MemoryLedger {
             name: name.into(),
             stream: name.trim_end_matches(".results").into(),
             is_source: number % 2 == 0,
+            needs_sequence: false,
             uses_registry: name == SOURCE,
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
         };
@@ -122,6 +123,7 @@ impl MemoryLedger {
             own: 0,
             fallbacks: Vec::new(),
             lingering: Vec::new(),
+            unsettled: Vec::new(),
             may_be_missed: false,
             nodes: (0..).zip(ports).map(node).collect(),
             topics: (0..).zip(TOPICS).map(topic).collect(),

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{Config, LedgerSettings, NodeConfig};
 use ledgerline_kafka_server::{Broker, Cluster, Ledger, Marks, Node, Openness, Topic};
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, NodeId, Partition, StreamTopic};
+use ledgerline_release::Format;
 use ledgerline_support::Beat;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::idempotence;
 use super::ledger::NodeLedger;
 use super::presence::{Presence, Sight, tick};
 use crate::gateway::{Gateway, Standing};
@@ -34,12 +36,14 @@ pub(super) struct View {
 
 #[derive(PartialEq)]
 struct Facts {
-    retention_seconds: u64,
+    settings: LedgerSettings,
+    format: Format,
     configuration: u32,
     history: u32,
     /// For each node, in the order of their ids.
     are_up: Vec<bool>,
     may_owe_answers: Vec<bool>,
+    are_unsettled: Vec<bool>,
     may_be_missed: bool,
     /// Whether those that seem to be down are listed too.
     lists_all: bool,
@@ -72,10 +76,10 @@ impl View {
             if is_open != self.broker.usage().is_open {
                 tracing::info!("the Kafka port is {}", if is_open { "open" } else { "closed" });
             }
+            // A node that stops owes its verdicts too. The shutdown bounds the wait for them.
             self.broker.set_openness(match is_open {
                 true => Openness::Open,
-                false if stopping_ticks > 0 => Openness::Closed,
-                false if presence.may_be_a_stall() => Openness::Doubtful,
+                false if stopping_ticks == 0 && presence.may_be_a_stall() => Openness::Doubtful,
                 false if presence.is_cut_off() => Openness::Closed,
                 false => Openness::Behind,
             });
@@ -117,12 +121,14 @@ impl View {
         let settings = self.gateway.settings.lock().clone();
         let settings = settings.unwrap_or_else(|| self.config.ledger_settings());
         let facts = Facts {
-            retention_seconds: settings.retention_seconds,
+            settings,
+            format: standing.format,
             may_be_missed: presence.may_be_missed(),
             lists_all: is_last || presence.may_be_cut_off(),
             successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
             history: self.ledger.records.history(),
+            are_unsettled: ids().map(|id| presence.is_unsettled(id)).collect(),
             are_up: ids().map(is_named).collect(),
             may_owe_answers: configuration
                 .members
@@ -172,7 +178,10 @@ impl View {
         let fallbacks = next.chain(nodes.iter().filter(|_| facts.lists_all).cloned());
         let fallbacks = fallbacks.filter(|node| listed.insert(node.number)).collect();
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
-        let owing = numbers.iter().zip(&facts.may_owe_answers).filter(|(_, may_owe)| **may_owe);
+        let unlisted = |are_chosen: &[bool]| {
+            let chosen = numbers.iter().zip(are_chosen).filter(|(_, is_chosen)| **is_chosen);
+            chosen.map(|(number, _)| *number).filter(|number| !listed.contains(number)).collect()
+        };
         Cluster {
             ledger: identity.founder(),
             marks: Marks::of(identity, &config),
@@ -181,13 +190,11 @@ impl View {
             nodes,
             fallbacks,
             may_be_missed: facts.may_be_missed,
-            lingering: owing
-                .map(|(number, _)| *number)
-                .filter(|number| !listed.contains(number))
-                .collect(),
-            topics: self.topics(standing, &numbers),
+            lingering: unlisted(&facts.may_owe_answers),
+            unsettled: unlisted(&facts.are_unsettled),
+            topics: self.topics(standing, facts, &numbers),
             history: facts.history,
-            retention: Duration::from_secs(facts.retention_seconds),
+            retention: Duration::from_secs(facts.settings.retention_seconds),
         }
     }
 
@@ -195,6 +202,7 @@ impl View {
     fn topics(
         &self,
         Standing { identity, application, .. }: &Standing,
+        facts: &Facts,
         numbers: &[u16],
     ) -> Vec<Topic> {
         let layout = &identity.layout;
@@ -220,6 +228,7 @@ impl View {
                 name: names[&StreamTopic::Source(id)].clone(),
                 stream: stream.clone(),
                 is_source: true,
+                needs_sequence: idempotence::is_required(schema, &facts.settings, facts.format),
                 uses_registry: layout.uses_registry(id),
                 replicas: replicas(source, schema.partitions),
             };
@@ -232,6 +241,7 @@ impl View {
                     name,
                     stream: stream.clone(),
                     is_source: false,
+                    needs_sequence: false,
                     uses_registry: false,
                     replicas,
                 })
@@ -248,6 +258,7 @@ impl View {
                 stream: name.clone(),
                 name,
                 is_source: false,
+                needs_sequence: false,
                 uses_registry: false,
                 replicas: replicas(first, output.partitions),
             }));

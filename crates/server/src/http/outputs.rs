@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::connections::Use;
 use super::error::{Error, Kind};
+use super::names::catch_up;
 use super::{JSON, Shared, answer};
 
 const USUAL_RECORDS: usize = 1000;
@@ -136,7 +137,13 @@ pub(super) async fn read_records(
         )));
     }
     let mut room = api.reads.enter()?;
-    let id = find_output(&api.gateway.outputs().await?, &name, index)?;
+    let id = match find_output(&api.gateway.outputs().await?, &name, index) {
+        Ok(id) => id,
+        Err(_) => {
+            catch_up(&api).await?;
+            find_output(&api.gateway.outputs().await?, &name, index)?
+        }
+    };
     let (partition, wait) = (id.partition(index), Duration::from_millis(wait_ms));
     let allowance = api.reads.allow(&mut room, 0);
 
@@ -188,8 +195,9 @@ pub(super) async fn read_records(
         }
         OutputPage::OtherTopic => {
             return Err(Kind::Diverged.because(
-                "that offset is not one of this topic, which has replaced another or is another \
-                 ledger's. Read without an `offset`, and skip the records that you have had",
+                "that offset is not known as one of this topic, which has replaced another or is \
+                 another ledger's. Read without an `offset`, skip the records that you have had, and \
+                 send each page's `history` with its `next_offset`",
             ));
         }
         OutputPage::Moved => {

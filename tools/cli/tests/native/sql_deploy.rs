@@ -135,7 +135,7 @@ fn check_sales(site: &Site, versions: &[u64], origin: &str) -> bool {
 fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
     let site = site();
     let (process, shop) = serve(&site, 0, "shop.sql --dir ledger");
-    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup"));
+    let follower = spawn(&site, &format!("backup follow --config {CONFIG} --to backup --no-lease"));
     wait_until("the backup has begun", || {
         site.run("snapshot export --from-backup backup --out first").is_ok()
     });
@@ -263,7 +263,7 @@ CALL ledgerline.stream('arm');
 
 /// The node runs in this process, as only its own executable may activate a version.
 #[test]
-fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch() {
+fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_however_late_it_is_set() {
     let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
     let first = Arc::new(ledgerline_sql::application("alarms", ALARMS).unwrap());
     let text = ALARMS.replace("1..1", "1.._count").replace("_version := 1", "_version := 2");
@@ -295,8 +295,12 @@ fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch() {
                 std::thread::scope(|threads| _ = threads.spawn(|| armed_by.set(arm(20_000))));
             }
         };
-        assert_eq!(activate(&arm_late).unwrap(), Some(2));
+        let refusal = format!("{:#}", activate(&arm_late).unwrap_err());
+        assert!(refusal.contains("the timer `alarm` of ring"), "{refusal}");
         assert_eq!(armed_by.get(), Some(&json!(1)));
+
+        assert_eq!(arm(2), 1);
+        assert_eq!(activate(&|_| ()).unwrap(), Some(2));
         assert_eq!(arm(2), 2);
     };
     let (story, mut outcome) = (runtime.spawn_blocking(story), None);

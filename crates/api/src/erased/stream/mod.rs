@@ -38,6 +38,8 @@ pub struct StreamSchema {
     pub(crate) id_type: IdType,
     id_place: IdPlace,
     pub(crate) outcomes: Option<Outcomes>,
+    /// Whether its application [says so](crate::ApplicationBuilder::repeats_are_harmless).
+    pub repeats_are_harmless: bool,
     /// Those of its application.
     pub(crate) outputs: Vec<OutputSchema>,
     /// Whether its application has any.
@@ -67,6 +69,7 @@ impl StreamSchema {
             id_type,
             id_place: IdPlace::Member(id_type),
             outcomes: None,
+            repeats_are_harmless: false,
             outputs: Vec::new(),
             has_indexes: false,
             read_members: ReadMembers::named(members),
@@ -94,6 +97,17 @@ impl StreamSchema {
     /// Its table of outcomes, if it runs each id [once](crate::ApplicationBuilder::once_per_id).
     pub fn outcomes(&self) -> Option<Outcomes> {
         self.outcomes
+    }
+
+    /// Whether it runs each id once, or [says](crate::ApplicationBuilder::repeats_are_harmless) that a
+    /// second copy of an event does no harm.
+    pub fn tolerates_repeats(&self) -> bool {
+        self.outcomes.is_some() || self.repeats_are_harmless
+    }
+
+    /// What metrics call one of its rejections. No label may hold anything from a row or an event.
+    pub fn label_of<'r>(&self, reason: &'r str) -> &'r str {
+        if self.logic.is_constant(reason) { reason } else { "other" }
     }
 
     /// Whether its events may be [parsed ahead](crate::ApplicationBuilder::parse_ahead).

@@ -3,8 +3,11 @@
 use std::fs;
 use std::process::Command;
 
+use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, AlterConfig, ResourceSpecifier};
 use rdkafka::client::DefaultClientContext;
+use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::producer::{FutureProducer, FutureRecord};
 use serde_json::json;
 
 use crate::histories::FEED;
@@ -222,23 +225,23 @@ pub fn fall_behind_while_kafka_refuses_markers(site: &Site) {
     let admin: AdminClient<DefaultClientContext> = settings.create().unwrap();
     let topic = || ResourceSpecifier::Topic("bank.epochs");
     let options = AdminOptions::new();
-    let describe = || {
-        let described = futures::executor::block_on(admin.describe_configs([&topic()], &options));
-        described.unwrap().remove(0).unwrap()
-    };
-    let usual = describe();
+    let described = block_on(admin.describe_configs([&topic()], &options));
+    let usual = described.unwrap().remove(0).unwrap();
     let limit_batches = |bytes: &str| {
         let own = usual.entries.iter().filter(|entry| !entry.is_default);
         let own = own.filter_map(|entry| Some((entry.name.as_str(), entry.value.as_deref()?)));
         let change = own.fold(AlterConfig::new(topic()), |all, (name, value)| all.set(name, value));
         let change = change.set("max.message.bytes", bytes);
-        let altered = futures::executor::block_on(admin.alter_configs([&change], &options));
+        let altered = block_on(admin.alter_configs([&change], &options));
         altered.unwrap().remove(0).unwrap();
-        let is_set =
-            || describe().get("max.message.bytes")?.value.clone().filter(|now| now == bytes);
-        eventually("the broker has the setting", is_set);
     };
     limit_batches("100");
+    let producer: FutureProducer = settings.create().unwrap();
+    eventually("the broker refuses such records", || {
+        let record = FutureRecord::<(), _>::to("bank.epochs").payload(&[b'x'; 200]);
+        let (error, _) = block_on(producer.send_result(record).ok()?).ok()?.err()?;
+        (error.rdkafka_error_code() == Some(RDKafkaErrorCode::MessageSizeTooLarge)).then_some(())
+    });
     let changed_at = check_that_the_copy_stays_behind(site, 0);
     limit_batches(usual.get("max.message.bytes").unwrap().value.as_ref().unwrap());
     await_current_copy(site, &changed_at, "101");

@@ -26,9 +26,19 @@ fn place_after(site: &Site, count: usize) -> String {
 /// A reader that sends no `history` must get all of the notices 100 to 109.
 fn check_that_none_is_skipped_from(site: &Site, lost_offset: usize) {
     read(site, "notices", PARTITION, |all| all.last().is_some_and(|last| last["value"] == 109));
-    let page = notices(site, &format!("offset={lost_offset}")).1;
-    let ids = page["records"].as_array().unwrap().iter().map(|notice| notice["value"].clone());
-    assert_eq!(Vec::from_iter(ids), Vec::from_iter(100..110));
+    let mut ids = Vec::new();
+    let mut offset = json!(lost_offset);
+    // A page may end where a checkpoint's saved records do. Only an empty one is the end.
+    loop {
+        let page = notices(site, &format!("offset={offset}")).1;
+        let records = page["records"].as_array().unwrap();
+        if records.is_empty() {
+            break;
+        }
+        ids.extend(records.iter().map(|notice| notice["value"].clone()));
+        offset = page["next_offset"].clone();
+    }
+    assert_eq!(ids, Vec::from_iter(100..110));
 }
 
 pub fn outlast_changes_of_history(site: &Site) {

@@ -210,3 +210,17 @@ fn a_planned_move_waits_until_the_backup_knows_what_was_published_and_repeats_no
     site.succeeds(&format!("{END} {FLAG}"));
     assert!(!site.path("old/checkpoints/all-published.json").exists());
 }
+
+#[test]
+#[should_panic(expected = "its heir would skip results")]
+fn a_backup_learns_that_kafka_is_no_longer_vouched_for() {
+    let site = Site::new();
+    site.up("old", &format!("{ON_KAFKA} --from tables"));
+    let follower = site.follow("old", "backup");
+    site.succeeds(END);
+    let note = site.path("backup/all-published.json");
+    eventually("the follower knows", || note.exists().then_some(()));
+    site.succeeds(&format!("{END} {FLAG}"));
+    follower.stop();
+    assert!(!note.exists(), "its heir would skip results that Kafka has lost");
+}

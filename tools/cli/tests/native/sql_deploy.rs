@@ -169,7 +169,7 @@ fn an_embedded_ledger_takes_new_versions_and_its_backup_has_them() {
         "--dir restored --from-backup backup --accept-missing-events",
         &format!("--dir loaded --from export {only}"),
         &format!("--dir copied --from-store {CONFIG} {only}"),
-        &format!("third.sql --dir named-copy --from-store {CONFIG} {only}"),
+        &format!("third.sql --dir alike --from-store {CONFIG} {only}"),
     ] {
         let (_process, shop) = serve(&site, 1, words);
         remembers(&shop, &versions);
@@ -264,7 +264,7 @@ CALL ledgerline.stream('arm');
 
 /// The node runs in this process, as only its own executable may activate a version.
 #[test]
-fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch() {
+fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_however_late_it_is_set() {
     let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
     let first = Arc::new(ledgerline_sql::application("alarms", ALARMS).unwrap());
     let text = ALARMS.replace("1..1", "1.._count").replace("_version := 1", "_version := 2");
@@ -296,8 +296,12 @@ fn a_timer_beyond_a_new_versions_limits_refuses_a_deploy_but_stops_no_switch() {
                 std::thread::scope(|threads| _ = threads.spawn(|| armed_by.set(arm(20_000))));
             }
         };
-        assert_eq!(activate(&arm_late).unwrap(), Some(2));
+        let refusal = format!("{:#}", activate(&arm_late).unwrap_err());
+        assert!(refusal.contains("the timer `alarm` of ring"), "{refusal}");
         assert_eq!(armed_by.get(), Some(&json!(1)));
+
+        assert_eq!(arm(2), 1);
+        assert_eq!(activate(&|_| ()).unwrap(), Some(2));
         assert_eq!(arm(2), 2);
     };
     let (story, mut outcome) = (runtime.spawn_blocking(story), None);

@@ -842,3 +842,25 @@ Four changes followed that review. Each ends a race in a test, and none changes 
 
 Two of `filter.rs`'s exact counts of files became ranges, after one gave (27, 9) for (28, 8). A review found that a table may rightly begin to append one checkpoint later. **The ranges are weaker than it advised:**
 they allow a slip of two, as nothing in the code rules that out. It found the fixed ports of `checks/formats`, and the upgrade tests' exit without handlers, as strict as before.
+
+## The review of format 9
+
+A model that wrote none of the tests made this review from the diffs since 8be6bd15, and ran nothing. It covers the 121 changed or deleted files
+of tests, harnesses, checkers, simulators and planted bugs. **No assertion about lost or doubled results was loosened.**
+
+| test | change | verdict |
+| --- | --- | --- |
+| the full check | Each test has its own cores, namespaces and deadline. | **Weaker where the weight is one core,** as for the order log, backups and the embedded ledger. Their threads only interleaved. Since restored: all have two, but `poison`. |
+| simulator: bounds on memory | A transaction's allowance grew by the longest text that a script reports. | **Slightly looser,** by 2,500 bytes, and only with the new spells, which alone draw such reports. |
+| simulator of real nodes | A rare path may take four times the seeds. | Accepted, as it was asked for. The first seeds and the counts are the same, and all must pass. A path can become four times rarer unnoticed. |
+| waits and signals | One rig replaces the copies. | As strict: every patience is the same. A signal that takes no effect now fails. |
+| the killed restore | A copy of each folder that has its identity must hold the whole ledger. | Stricter. |
+| planted bugs | The four that were missed name catchers, and eight were added. | Stricter. |
+| old ledgers | Seventeen more archives, and `upgrade finish`. An overdue hold gets `clocks confirm`. | Stricter, and follows the rule for clocks. |
+| tests of backups | They pass `--no-lease`. Two first run `backup confirm-unfenced`. | Intended. New tests demand the refusal and the wait. |
+| SQL's retries, and a timer that is set during a deploy | Two retries get their first outcome, and the deploy is refused. | Intended. The incompatible versions are still refused. |
+| `a_field_that_was_never_assigned_...` | It encodes one row as an export's, and no longer loads a file. | Intended, as a starting row's NULL now meets its domain. It covers less of the path. |
+| outputs over HTTP | The reader sends `history`. | Intended. An offset without it must get 409 after a replacement. |
+| two expected failures | Deleted with their fixes. | Replaced by tests of the calendar and of retries. No script shows what remains of the early timers. |
+| `sql_arrays_exceed_the_memory` | It prepends text, from eight clients. | Accepted: appending was fixed, and the limit is the same. |
+| `check_that_none_is_skipped_from` | It had failed once, as it expected ten records in one page. It now reads on until a page is empty. | As strict, by a second model's reading: the ids are the same, and a page may end anywhere. |

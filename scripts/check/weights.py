@@ -24,16 +24,16 @@ class Weight:
 
 
 WEIGHTS = {
-    "operations": Weight(2, 600, is_online=True),
+    "operations": Weight(4, 600, is_online=True),
     "independent": Weight(3, 500, is_online=True),
-    "known-bugs": Weight(4, 500, is_online=True),
+    "known-bugs": Weight(8, 500, is_online=True),
     "power-cuts": Weight(2, 400, is_online=True),
     "outputs-and-timers": Weight(2, 150, is_online=True),
     "scopes-and-indexes": Weight(2, 150, is_online=True),
     "random-programs": Weight(2, 150),
     "old-ledgers": Weight(2, 500, is_online=True),
-    "formats": Weight(1, 200, is_online=True),
-    "release": Weight(1, 200, is_online=True),
+    "formats": Weight(2, 200, is_online=True),
+    "release": Weight(2, 400, is_online=True),
     # Their tests share a broker, or a program that they build.
     "kafka-connector/kafka_log": Weight(7, 400, is_whole=True),
     "kafka/brokers": Weight(8, 200, is_whole=True),
@@ -47,18 +47,21 @@ WEIGHTS = {
     "cli/upgrades": Weight(2, 300),
     "trials/bench": Weight(2, 250),
     "ledgerline/heavy": Weight(3, 150),
-    "cli/log_servers": Weight(1, 200),
-    "cli/log_server_changes": Weight(1, 50),
-    "cli/backup": Weight(1, 200),
-    "cli/witnesses": Weight(1, 200),
-    "cli/local": Weight(1, 200),
-    "cli/embedded": Weight(1, 100),
+    "cli/log_servers": Weight(2, 200),
+    "cli/log_server_changes": Weight(2, 50),
+    "cli/backup": Weight(2, 200),
+    "cli/witnesses": Weight(2, 200),
+    "cli/local": Weight(2, 200),
+    "cli/embedded": Weight(2, 100),
+    # These mostly wait for a hang to be noticed.
     "ledgerline/poison": Weight(1, 200),
-    "ledgerline/outputs": Weight(1, 200),
-    "ledgerline/divergence": Weight(1, 100),
-    "checkpoints/checkpoint_store": Weight(1, 100),
-    "kafka-connector/results": Weight(1, 100),
-    "order-log/log": Weight(1, 100),
+    "ledgerline/outputs": Weight(2, 200),
+    "ledgerline/divergence": Weight(2, 100),
+    "checkpoints/checkpoint_store": Weight(2, 100),
+    "kafka-connector/results": Weight(2, 100),
+    "order-log/log": Weight(2, 100),
+    "config/memory": Weight(2, 100),
+    "runtime/checkpointing": Weight(2, 50),
 }
 
 # No clock matters to these, and each test takes every core.

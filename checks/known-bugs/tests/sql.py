@@ -29,7 +29,7 @@ BEGIN
     SELECT id INTO _job FROM jobs WHERE queue = _queue ORDER BY id LIMIT 1;
     DELETE FROM jobs WHERE queue = _queue AND id = _job;
 END $$;
-CALL ledgerline.stream('take');
+CALL ledgerline.stream('take', repeats_are_harmless => true);
 """
 
 

@@ -46,6 +46,8 @@ struct Posted {
     sent_at: Duration,
     /// Whether its client still wants an answer.
     is_open: bool,
+    /// The most lines that any of its copies has had answered.
+    answered_lines: u16,
     /// Its copies that have not been told that they had no effect.
     unrefused: u32,
     refusals: u32,
@@ -157,6 +159,7 @@ impl World<'_> {
             ids: first..self.history.next_id(),
             sent_at,
             is_open: true,
+            answered_lines: 0,
             unrefused: 0,
             refusals: 0,
             rival: None,
@@ -287,6 +290,11 @@ impl World<'_> {
         copies.map(|copy| u64::from(copy.post.request.lines - copy.answered_lines).max(1)).sum()
     }
 
+    /// The posted lines that have had an answer, however many copies were sent of each.
+    pub(super) fn lines_answered_once(&self) -> u64 {
+        self.posting.requests.iter().map(|request| u64::from(request.answered_lines)).sum()
+    }
+
     pub(super) fn posts_replied(&mut self, id: ProcessId, replies: Vec<PostReply>) -> Verdict {
         for PostReply { number, outcome } in replies {
             let Some(mut copy) = self.posting.copies.remove(&number) else { continue };
@@ -308,6 +316,7 @@ impl World<'_> {
                 let (first_id, sent_at) =
                     (posted.ids.start + usize::from(first_line), posted.sent_at);
                 copy.answered_lines += count;
+                posted.answered_lines = posted.answered_lines.max(copy.answered_lines);
                 let is_whole = copy.answered_lines == copy.post.request.lines;
                 if is_whole && std::mem::take(&mut posted.is_open) {
                     self.history.longest_wait = self.history.longest_wait.max(self.now - sent_at);

@@ -181,7 +181,9 @@ impl World<'_> {
         })?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         // Every retry of a producer is owed a verdict, so those only fall once it has no more to send.
-        self.reach("the last traffic", |world| world.work_left() + world.unanswered_lines())?;
+        // Every retry of a post is owed its lines again, so a line's first answer is a step too.
+        let owed = |world: &World| world.work_left() + world.unanswered_lines();
+        self.reach_in_steps("the last traffic", owed, World::lines_answered_once)?;
         if self.verdicts_left() > 0 {
             self.reach("the last verdicts", |world| world.work_left() + world.replies_left())?;
         }
@@ -293,7 +295,17 @@ impl World<'_> {
     /// Runs until nothing is left of a goal. What is left must keep reaching new lows. The
     /// only healthy replica may first have to replay what a lost one had run, and that counts too.
     pub(super) fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
-        let (mut least, mut since) = (u64::MAX, self.now);
+        self.reach_in_steps(goal, left, |_| 0)
+    }
+
+    /// The same, but the lows count afresh whenever `steps` grows. It must have a bound.
+    fn reach_in_steps(
+        &mut self,
+        goal: &str,
+        left: impl Fn(&Self) -> u64,
+        steps: impl Fn(&Self) -> u64,
+    ) -> Verdict {
+        let (mut least, mut since, mut most_steps) = (u64::MAX, self.now, steps(self));
         let (mut newest, mut least_replay) = (self.history.newest_epoch(), u64::MAX);
         let (mut least_on_disks, mut most_slices) = (0, 0);
         loop {
@@ -308,7 +320,8 @@ impl World<'_> {
             match left(self) {
                 _ if self.clients.planned > 0 => since = self.now,
                 0 => return Ok(()),
-                left if left < least => {
+                left if left < least || steps(self) > most_steps => {
+                    most_steps = steps(self);
                     (least, since, newest) = (left, self.now, self.history.newest_epoch());
                     least_replay = self.replay_left(newest);
                     least_on_disks = self.checkpoint_store.parts_on_disks();

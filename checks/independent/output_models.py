@@ -178,6 +178,9 @@ class Cards(Model):
         name = "{card}-{hold}-{action}".format(**event)
         if name in self.outcomes:
             first, result = self.outcomes[name]
+            # A void's type has no amount, so one with another is the same event.
+            if first != event and event["action"] == "void":
+                return result | {"repeat": True, "body_differs": True}
             if first != event:
                 return {"id": name} | rejected("id_reused") | {"repeat": True, "body_differs": True}
             return result | {"repeat": True}

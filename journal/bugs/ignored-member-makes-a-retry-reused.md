@@ -14,3 +14,7 @@ event.
 
 **Tests.** `a_member_that_the_stream_ignores_makes_no_other_event_at_any_depth`, and
 `a_member_that_any_type_takes_in_still_makes_another_event` for the other side.
+
+**The second fix.** The check of outputs found a retry rejected whose ignored member was `"0.00"`. A flat event's row has only its
+names' digests, and the names came from the retry's outline, which leaves zeros out. They now come from its text. The test is
+`an_ignored_member_may_be_zero_in_either_event`. A retry that lacks the member altogether is still rejected, as nothing has its name.

@@ -15,7 +15,7 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, MapAccess, SeqAccess, V
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::json_parts;
+use super::json_parts::{self, Part};
 use super::outline::{self, Outline};
 use crate::numbers::{json_numbers, without_exponent};
 use crate::rules::Rules;
@@ -175,20 +175,20 @@ impl<'a> Likeness<'a> {
         let json = json_parts::of_event(retry.event)?;
         let own = Outline::of(&json)?;
         let first = match self.outline {
-            [] => self.named_like(&own, read)?,
+            [] => self.named_like(&json, read)?,
             outline => Outline::read(outline)?,
         };
         Some(outline::ignores(&json, &own.differences(&first), retry.accepts))
     }
 
     /// The outline of an event without nested members. Only its names' digests are kept, so each
-    /// that may be read must be in `other` too.
-    fn named_like(self, other: &Outline, read: &ReadMembers) -> Option<Outline> {
-        let outermost = other.0.keys().filter(|path| path.len() == 1);
+    /// that may be read must be in the `other` event too, if only as a zero.
+    fn named_like(self, other: &str, read: &ReadMembers) -> Option<Outline> {
+        let Part::Object(others) = Part::of(other) else { return None };
         let named = |(member, _): Member| {
             let (name, digest) = member.split_first_chunk()?;
-            let path = outermost.clone().find(|path| name_digest(path[0].as_bytes()) == *name)?;
-            Some((path.clone(), digest.try_into().ok()?))
+            let (name, _) = others.iter().find(|(it, _)| name_digest(it.as_bytes()) == *name)?;
+            Some((vec![name.clone()], digest.try_into().ok()?))
         };
         let members = Some(self.members_that(read)).filter(|members| !members.is_empty())?;
         members.into_iter().map(named).collect::<Option<_>>().map(Outline)

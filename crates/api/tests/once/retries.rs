@@ -249,3 +249,35 @@ fn a_computed_id_is_found_once_its_event_no_longer_parses() {
     let answer = run::<Pay<u8, Joined>>(Rules::Fourth, &event, rows);
     assert_eq!(answer["repeat"], true, "{answer}");
 }
+
+#[test]
+fn an_ignored_member_may_be_zero_in_either_event() {
+    #[derive(Deserialize)]
+    struct Void {
+        id: String,
+        #[serde(flatten)]
+        _rest: Leg,
+    }
+    impl Event for Void {
+        type Output = ();
+
+        fn id(&self) -> Option<impl Display> {
+            Some(&self.id)
+        }
+
+        fn declare(&self, _: &mut Keys) {}
+
+        fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
+            Ok(())
+        }
+    }
+
+    for (name, status) in [("tip", "applied"), ("amount", "rejected")] {
+        for [first, second] in [[5, 0], [0, 5]] {
+            let mut ledger = Harness::new(application::<Void>());
+            let mut send = |value| ledger.send("pay", json!({"id": "a", name: value}).to_string());
+            assert_eq!(send(first)["status"], "applied");
+            assert_eq!(send(second)["status"], status, "{name}: {first}, then {second}");
+        }
+    }
+}

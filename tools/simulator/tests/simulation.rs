@@ -9,7 +9,13 @@ mod sweeps;
 
 #[test]
 fn every_promise_holds_under_faults_for_2000_seeds() {
-    let coverage = run_all((0..2000).map(Scenario::from_seed));
+    // Hardly one seed in 200 runs parts side by side in slices, so one whose settings suit that runs again.
+    let with_parts = (2000..2040).map(|seed| {
+        let mut scenario = Scenario::from_seed(1856);
+        scenario.seed = seed;
+        scenario
+    });
+    let coverage = run_all((0..2000).map(Scenario::from_seed).chain(with_parts));
     let outcomes = [
         "applied",
         "aborted",

@@ -155,7 +155,7 @@ fn a_node_that_has_no_note_of_the_time_goes_by_its_checkpoint_and_fires_no_timer
 /// The machine has a log server and the only node.
 #[test]
 fn one_machines_wrong_clock_fires_no_timer_early_even_with_a_log_server_down() {
-    let site = Site::new();
+    let site = Site::for_cluster();
     let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
     let mut config = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
     for n in 0..3 {
@@ -188,7 +188,7 @@ fn one_machines_wrong_clock_fires_no_timer_early_even_with_a_log_server_down() {
 /// The ledger has no checkpoint of its own yet.
 #[test]
 fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick_confirmation() {
-    let site = Site::new();
+    let site = Site::for_cluster();
     let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
     let mut config = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
     for n in 0..3 {
@@ -233,7 +233,7 @@ fn a_node_without_a_count_leads_no_other_after_wrong_clocks_and_nor_does_a_quick
 
 #[test]
 fn the_last_node_that_knows_the_time_is_not_replaced_while_the_clocks_are_wrong() {
-    let site = Site::new();
+    let site = Site::for_cluster();
     let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
     let mut servers = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
     for n in 0..3 {
@@ -268,7 +268,7 @@ fn the_last_node_that_knows_the_time_is_not_replaced_while_the_clocks_are_wrong(
 
 #[test]
 fn every_hold_is_paid_or_given_back_once_while_a_cluster_is_resized() {
-    let site = Site::new();
+    let site = Site::for_cluster();
     let shape = format!("--shards 2 --replicas 1 --brokers 0 --port-base {}", site.ports.base());
     site.succeeds(&format!("local up --dir cluster --from tables {shape}"));
     let config = fs::read_to_string(site.path("cluster/ledgerline.toml")).unwrap();

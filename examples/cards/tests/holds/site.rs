@@ -29,6 +29,8 @@ pub struct Site {
     root: TempDir,
     pub ports: Ports,
     client: Client,
+    /// How far the ledger's time may be ahead of the real one.
+    lead: Duration,
 }
 
 /// It is killed when dropped.
@@ -59,8 +61,8 @@ impl Site {
     /// Its folder `tables` has cards of 100.00 each.
     pub fn new() -> Site {
         let client = Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let site =
-            Site { root: TempDir::new().unwrap(), ports: Ports::reserve(40).unwrap(), client };
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(40).unwrap());
+        let site = Site { root, ports, client, lead: Duration::ZERO };
         let cards = String::from_iter((0..CARDS).map(|card| format!("{card},100,0,[]\n")));
         fs::create_dir(site.path("tables")).unwrap();
         fs::write(site.path("tables/cards.csv"), format!("id,available,held,recent\n{cards}"))
@@ -69,6 +71,13 @@ impl Site {
         let mut compile = Command::new("cc");
         compile.current_dir(&site.root).args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]);
         assert!(compile.status().unwrap().success());
+        site
+    }
+
+    /// A cluster's time may be ahead by a round trip to a log server. None of over 2 s counts.
+    pub fn for_cluster() -> Site {
+        let mut site = Site::new();
+        site.lead = Duration::from_secs(2);
         site
     }
 
@@ -121,7 +130,7 @@ impl Site {
     }
 
     pub fn unready_node(&self, address: &str) -> Node<'_> {
-        Node { client: &self.client, url: format!("http://{address}") }
+        Node { client: &self.client, url: format!("http://{address}"), lead: self.lead }
     }
 
     /// The node that listens here, once it is ready.
@@ -135,6 +144,7 @@ impl Site {
 pub struct Node<'a> {
     client: &'a Client,
     url: String,
+    lead: Duration,
 }
 
 impl Node<'_> {
@@ -160,7 +170,7 @@ impl Node<'_> {
         let sent = Timestamp::from_unix_millis(real_time().unix_millis());
         let result = self.send(card, "authorise", seconds);
         let at: Timestamp = result["at"].as_str().expect("it is applied").parse().unwrap();
-        assert!((sent..=real_time()).contains(&at), "sent at {sent}: {result}");
+        assert!((sent..=real_time() + self.lead).contains(&at), "sent at {sent}: {result}");
         at + Duration::from_secs(seconds)
     }
 

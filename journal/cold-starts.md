@@ -17,8 +17,8 @@ clock. The operator's word is the same note, so it expires by itself, and no run
 The follower's reports seemed to be proof enough that it sees no fence. But it reports only progress, and after a power cut the order log waits for the very
 nodes that would wait for a report. So it notes each sighting apart.
 
-The previous release keeps no note. A ledger of format 8 without one therefore starts as before, or the first node of a rolling upgrade could wait. No
-supervisor changes the binary, so that start is always an operator's act.
+The previous release keeps no note. So a ledger of format 8 starts as before, or the first node of a rolling upgrade could wait. At first that held only
+while there was no note, but [a try that is rolled back leaves one](bugs/a-second-upgrade-waits.md).
 
 ## What remains
 

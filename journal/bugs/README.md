@@ -532,3 +532,5 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A follower deleted another backup's files in a further location](follower-deletes-in-a-further-location.md)
 - [A repeated `init` ignored another `--start`](repeated-init-ignores-start.md)
 - [A copy trimmed its original's sources](copy-trims-the-originals-sources.md)
+- [A second try at the upgrade waited beside running nodes](a-second-upgrade-waits.md)
+- [An empty disk releases held timers (open)](an-empty-disk-releases-held-timers.md)

@@ -34,10 +34,12 @@ pub(super) async fn is_restart(
     store: &CheckpointStore,
     last_run: Option<u64>,
 ) -> Result<bool, CheckpointStoreError> {
+    // Nodes of the previous release may be running, and they renew no note.
+    if store.format() < Format::NINTH {
+        return Ok(true);
+    }
     let time_ms = match last_run {
         Some(time_ms) => time_ms,
-        // The previous release keeps no note. An upgrade is an operator's act, and no supervisor's.
-        None if store.format() < Format::NINTH => return Ok(true),
         None => {
             let completed = store.completed_at(store.newest_manifest().await?.epoch()).await?;
             completed.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
@@ -66,4 +68,21 @@ pub(super) fn waiting_for(url: &str) -> String {
          taken over. Make it readable, or start `backup follow`. If nobody has failed over, run `backup \
          confirm-unfenced`"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_config::CheckpointsConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_old_note_shows_no_outage_while_the_previous_release_may_run() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = folder.path().to_str().unwrap().into();
+        let store =
+            CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() }).unwrap();
+        assert!(store.format() < Format::NINTH);
+        assert!(is_restart(&store, Some(now_ms() - 120_000)).await.unwrap());
+    }
 }

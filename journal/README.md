@@ -295,6 +295,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [checks-of-the-cures](runs/checks-of-the-cures.md): what independent tests of the cures for files, clocks and starting over found.
 - [last-check-of-the-fixes](runs/last-check-of-the-fixes.md): the release check, new seeds and the cost of all those fixes.
 - [last-check-0.3](runs/last-check-0.3.md): independent tests of 0.3.0, the scripts of earlier bugs, and a verdict for each old lead.
+- [first-fixes-of-0.3](runs/first-fixes-of-0.3.md): what the first fixes after 0.3.0 cost, what independent tests found, and what is open.
 - [older-promises](runs/older-promises.md) and [promises-0.2.tsv](runs/promises-0.2.tsv): two earlier lists of promises, with their verdicts.
 
 ## Older words

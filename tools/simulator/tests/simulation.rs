@@ -9,13 +9,16 @@ mod sweeps;
 
 #[test]
 fn every_promise_holds_under_faults_for_2000_seeds() {
-    // Hardly one seed in 200 runs parts side by side in slices, so one whose settings suit that runs again.
-    let with_parts = (2000..2040).map(|seed| {
+    const PARTS_IN_SLICES: &str = "parts side by side in slices";
+    let mut coverage = run_all((0..2000).map(Scenario::from_seed));
+    // Hardly one seed in 200 takes that path, so one whose settings suit it runs again. It counts for no other.
+    let with_parts = run_all((2000..2040).map(|seed| {
         let mut scenario = Scenario::from_seed(1856);
         scenario.seed = seed;
         scenario
-    });
-    let coverage = run_all((0..2000).map(Scenario::from_seed).chain(with_parts));
+    }));
+    *coverage.0.get_mut(PARTS_IN_SLICES).expect("some seed takes it") +=
+        with_parts.0[PARTS_IN_SLICES];
     let outcomes = [
         "applied",
         "aborted",
@@ -67,7 +70,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "sources paused",
         "epochs with events both in their lanes and on the hub",
         "parts side by side",
-        "parts side by side in slices",
+        PARTS_IN_SLICES,
         "twins",
     ];
     for what in outcomes.into_iter().chain(rare_paths) {
